@@ -165,6 +165,17 @@ impl framelog_replication::Host for RoomHost<'_> {
         self.context.detector.is_suspected(member_id)
     }
 
+    fn is_link_lossy(&self, member_id: MemberId) -> bool {
+        let peer =
+            self.context.detector.get_peer(member_id).filter(|peer| !peer.has_recent_outage(self.context.now_us));
+        self.is_link_unreliable(member_id)
+            || peer.is_some_and(|peer| self.context.transport.is_lossy(peer.member.peer_address))
+    }
+
+    fn is_link_unreliable(&self, member_id: MemberId) -> bool {
+        self.context.detector.is_link_unreliable(self.context.now_us, member_id)
+    }
+
     fn get_round_trip_us(&self, member_id: MemberId) -> u64 {
         self.context.detector.get_peer(member_id).map_or(0, |peer| peer.round_trip_us)
     }

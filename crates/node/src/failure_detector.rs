@@ -31,6 +31,10 @@ const ROUND_TRIP_RISE_DIVISOR: u64 = 5;
 const MIN_ROUND_TRIP_RISE_US: u64 = 200;
 /// A round trip that exceeds its minimum by more than this shows a queue.
 const MIN_QUEUE_DELAY_US: u64 = 30_000;
+/// How long a link counts as unreliable after the latest sign of that.
+const UNRELIABLE_DURATION_US: u64 = 500_000;
+/// Rooms are told of an unreliable link this often, because an append that passes it makes a candidate a follower again.
+const UNRELIABLE_NOTICE_INTERVAL_US: u64 = 50_000;
 
 #[derive(Debug)]
 pub(crate) struct Peer {
@@ -40,6 +44,12 @@ pub(crate) struct Peer {
     timeout: SuspicionTimeout,
     pub clock: PeerClock,
     pub suspected_since_us: Option<u64>,
+    /// Like `last_live_us`, but stalls do not move it.
+    last_echo_us: u64,
+    /// Until then the link's loss is that of an outage which has ended.
+    outage_loss_end_us: u64,
+    unreliable_until_us: u64,
+    next_unreliable_notice_us: u64,
     pub first_seen_us: u64,
     /// The link has worked both ways at some time.
     pub has_echoed: bool,
@@ -77,6 +87,11 @@ impl Peer {
 
     pub fn has_link_queue(&self) -> bool {
         self.round_trip_us.saturating_sub(self.min_round_trip_us) > MIN_QUEUE_DELAY_US
+    }
+
+    /// Returns whether the link's loss may be that of one long outage, which says nothing about its present state.
+    pub fn has_recent_outage(&self, now_us: u64) -> bool {
+        now_us < self.outage_loss_end_us || now_us >= self.last_echo_us + MAX_SILENCE_US
     }
 
     pub fn is_available(&self) -> bool {
@@ -121,6 +136,10 @@ impl FailureDetector {
                 timeout: SuspicionTimeout::new(now_us),
                 clock: PeerClock::default(),
                 suspected_since_us: None,
+                last_echo_us: now_us,
+                outage_loss_end_us: 0,
+                unreliable_until_us: 0,
+                next_unreliable_notice_us: 0,
                 first_seen_us: now_us,
                 has_echoed: false,
                 echo_lost_us: None,
@@ -166,6 +185,24 @@ impl FailureDetector {
 
     pub fn is_suspected(&self, member_id: MemberId) -> bool {
         self.get_peer(member_id).is_some_and(|peer| peer.suspected_since_us.is_some())
+    }
+
+    pub fn is_link_unreliable(&self, now_us: u64, member_id: MemberId) -> bool {
+        self.get_peer(member_id).is_some_and(|peer| now_us < peer.unreliable_until_us)
+    }
+
+    /// Takes in that the link to `member_id` is lossy, before the heartbeat that shows it. The link is unreliable if it
+    /// `has_heavy_loss`, or if the loss has caused a suspicion.
+    #[cold]
+    pub fn handle_link_loss(&mut self, now_us: u64, member_id: MemberId, has_heavy_loss: bool) {
+        let Some(peer) = self.peers.get_mut(&member_id) else { return };
+        if has_heavy_loss || (peer.suspected_since_us.is_some() && !peer.has_recent_outage(now_us)) {
+            peer.unreliable_until_us = now_us + UNRELIABLE_DURATION_US;
+        }
+        if (peer.next_unreliable_notice_us..peer.unreliable_until_us).contains(&now_us) {
+            peer.next_unreliable_notice_us = now_us + UNRELIABLE_NOTICE_INTERVAL_US;
+            self.changed_peers.push(member_id);
+        }
     }
 
     #[inline]
@@ -216,6 +253,9 @@ impl FailureDetector {
             self.changed_peers.push(sender.id);
         }
         peer.timeout.handle_heartbeat(now_us);
+        if now_us >= std::mem::replace(&mut peer.last_echo_us, now_us) + MAX_SILENCE_US {
+            peer.outage_loss_end_us = now_us + UNRELIABLE_DURATION_US;
+        }
         (peer.last_live_us, peer.has_echoed, peer.echo_lost_us) = (now_us, true, None);
     }
 

@@ -4,6 +4,8 @@
 const DATAGRAM_WEIGHT: f32 = 1.0 / 32.0;
 /// Four losses in close succession exceed it.
 const LOSSY_SHARE: f32 = 0.1;
+/// One loss for every two arrivals. No single outage reaches it.
+const HEAVY_LOSS_SHARE: f32 = 0.5;
 /// A longer gap is an outage, which the failure detector handles. It must not mark the link for long afterwards.
 const MAX_COUNTED_GAP: u64 = 8;
 
@@ -32,6 +34,10 @@ impl LossEstimator {
 
     pub fn is_lossy(&self) -> bool {
         self.loss_share > LOSSY_SHARE
+    }
+
+    pub fn has_heavy_loss(&self) -> bool {
+        self.loss_share > HEAVY_LOSS_SHARE
     }
 }
 

@@ -53,6 +53,8 @@ pub(crate) struct OpenedDatagram<'a> {
     pub sender: Member,
     /// Many datagrams of the link are lost.
     pub is_link_lossy: bool,
+    /// Over a third of them are.
+    pub has_heavy_loss: bool,
     pub messages: &'a [u8],
 }
 
@@ -380,6 +382,7 @@ impl PeerTransport {
         Ok(link.sender.map(|sender| OpenedDatagram {
             sender,
             is_link_lossy: link.loss.is_lossy(),
+            has_heavy_loss: link.loss.has_heavy_loss(),
             messages: plaintext,
         }))
     }

@@ -41,6 +41,17 @@ pub trait Host {
     /// Returns whether `member_id` is silent or its node has restarted. A wrong answer costs only time.
     fn is_suspected(&self, member_id: MemberId) -> bool;
 
+    /// Returns whether the link to `member_id` has recently lost several datagrams, or is unreliable.
+    fn is_link_lossy(&self, _member_id: MemberId) -> bool {
+        false
+    }
+
+    /// Returns whether the link to `member_id` passes some heartbeats, but too little for timely commits. A wrong answer
+    /// costs only time.
+    fn is_link_unreliable(&self, _member_id: MemberId) -> bool {
+        false
+    }
+
     /// Returns the measured round trip to `member_id`, or 0 if there is no measurement.
     fn get_round_trip_us(&self, member_id: MemberId) -> u64;
 

@@ -39,6 +39,9 @@ impl Node {
                     if context.transport.is_rolled_back() {
                         break;
                     }
+                    if datagram.is_link_lossy || heartbeat.reports_loss {
+                        context.detector.handle_link_loss(now_us, sender.id, datagram.has_heavy_loss);
+                    }
                     context.detector.handle_heartbeat(now_us, sender, &heartbeat, &mut context.counters);
                     self.notify_liveness_changes();
                 }

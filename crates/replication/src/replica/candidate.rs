@@ -361,7 +361,9 @@ impl Replica {
         let (position, local_rank) = (self.log.get_last_position(), configuration.get_rank(host.get_local().id));
         self.get_answers().iter().any(|Answer { member, status, .. }| {
             let wins_tie = status.position == position && configuration.get_rank(member.id) < local_rank;
-            activities.contains(&status.activity) && (status.position > position || wins_tie)
+            // A recovery must use the best log, but an election need not.
+            let is_bypassed = activities == [Activity::Electable] && self.should_bypass_member(member.id, host);
+            activities.contains(&status.activity) && (status.position > position || wins_tie) && !is_bypassed
         })
     }
 

@@ -221,9 +221,32 @@ impl Replica {
         }
     }
 
-    /// Makes a follower whose leader is suspected a candidate, and returns whether it did.
+    /// Returns whether this replica prefers an election without `member_id`, because that is the only member whose link
+    /// is lossy, and all others are live. See journal/flapping-leader-links.md.
+    pub(super) fn should_bypass_member(&self, member_id: MemberId, host: &impl Host) -> bool {
+        let is_usable = |other_id| !host.is_suspected(other_id) && !host.is_link_lossy(other_id);
+        host.is_link_lossy(member_id)
+            && self.is_voter(host.get_local().id)
+            && self.get_members().all(|member| member.id == member_id || is_usable(member.id))
+    }
+
+    /// Makes a follower a candidate if its leader is suspected, or bypassed and unreliable. Returns whether it did.
     pub(super) fn check_leader_liveness(&mut self, now_us: u64, host: &impl Host) -> bool {
-        let is_lost = matches!(&self.role, RoleState::Follower(follower) if host.is_suspected(follower.leader.id));
+        self.check_leader_link(now_us, |leader_id| host.is_link_unreliable(leader_id), host)
+    }
+
+    /// Like [`Self::check_leader_liveness`], but leaves a leader with a lossy link only if `may_bypass` accepts it.
+    pub(super) fn check_leader_link(
+        &mut self,
+        now_us: u64,
+        may_bypass: impl FnOnce(MemberId) -> bool,
+        host: &impl Host,
+    ) -> bool {
+        let RoleState::Follower(Follower { leader: Member { id: leader_id, .. }, .. }) = self.role else {
+            return false;
+        };
+        let is_lost =
+            host.is_suspected(leader_id) || (may_bypass(leader_id) && self.should_bypass_member(leader_id, host));
         if is_lost {
             self.become_candidate(now_us);
         }

@@ -98,7 +98,8 @@ impl Replica {
     }
 
     pub(super) fn handle_status(&mut self, now_us: u64, sender: &Member, status: Status, host: &mut impl Host) {
-        self.check_leader_liveness(now_us, host);
+        let is_electable = status.activity == Activity::Electable;
+        self.check_leader_link(now_us, |leader_id| is_electable && leader_id != sender.id, host);
         self.compare_epochs(now_us, &status, host);
         if self.check_removal(sender.id, &status, host) {
             return;

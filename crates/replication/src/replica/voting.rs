@@ -29,7 +29,8 @@ impl Replica {
         is_transfer: bool,
         host: &mut impl Host,
     ) {
-        self.check_leader_liveness(now_us, host);
+        let is_new_election = ballot > self.state.ballot && !ballot.is_recovery();
+        self.check_leader_link(now_us, |leader_id| is_new_election && leader_id != sender.id, host);
         let has_other_leader = self.get_leader().is_some_and(|leader| leader.id != sender.id)
             && self.state.ballot.epoch >= position.ballot.epoch;
         let is_preferred = !ballot.is_recovery() || !self.has_promised_better_log(now_us, position, host);
@@ -42,7 +43,9 @@ impl Replica {
             self.raise_ballot(ballot, host);
             self.voted_for = Some(sender.id);
             let timeouts = Timeouts::measure(self.get_contacts().chain([sender]).map(|member| member.id), host);
-            let mut candidate = Candidate::new(CandidateState::Yielding, now_us + timeouts.get_campaign_timeout_us());
+            let is_bypassed = !ballot.is_recovery() && self.should_bypass_member(sender.id, host);
+            let wait_us = if is_bypassed { 0 } else { timeouts.get_campaign_timeout_us() };
+            let mut candidate = Candidate::new(CandidateState::Yielding, now_us + wait_us);
             let promise_timeout = Deadline::after(now_us, timeouts.get_witness_timeout_us());
             candidate.vote = Some(GrantedVote { position, promise_timeout, recipient: Some(*sender) });
             self.role = RoleState::Candidate(candidate);

@@ -3,7 +3,7 @@
 use framelog_scenario::Scenario;
 use framelog_simulator::{RunOptions, run_scenario};
 
-use crate::{assert_metric_at_most, create_scenario};
+use crate::{ROOM_COUNT, assert_metric_at_most, create_scenario};
 
 /// Cuts server 1 off 30 times, for `down_share` of every `period_ms`.
 fn create_flapping_scenario(period_ms: u32, down_share: f64) -> Scenario {
@@ -36,8 +36,7 @@ fn links_that_flap_at_the_rate_of_retransmissions_meet_the_stall_limit() {
 }
 
 #[test]
-#[should_panic(expected = "stall_max_ms exceeds 300")]
-fn known_issue_a_leader_that_is_barely_reachable_meets_the_stall_limit() {
+fn a_leader_that_is_barely_reachable_meets_the_stall_limit() {
     for period_ms in 40..46 {
         assert_stall_at_most(&create_flapping_scenario(period_ms, 0.9), 300.0);
     }
@@ -64,4 +63,33 @@ fn a_leader_with_a_slow_disk_and_one_lost_link_meets_the_stall_limit() {
     let faults = ["kind = 'slow_disk', fsync_ms = 800", "kind = 'partition', peer = 'zone:2'"]
         .map(|fields| format!("{{ at_s = 1, target = 'zone:1', expect = 'failover', duration_s = 2, {fields} }}"));
     assert_stall_at_most(&create_scenario(3, 4, &faults.join(", ")), 300.0);
+}
+
+/// Applies each of `faults` from 1 s on, to rooms with large frames.
+fn create_degraded_scenario(seed: u64, faults: &[&str]) -> Scenario {
+    let tables = faults.iter().map(|fields| format!("{{ at_s = 1, expect = 'failover', duration_s = 3, {fields} }}"));
+    let mut scenario = create_scenario(3, 4, &Vec::from_iter(tables).join(", "));
+    let class = &mut scenario.room_classes[0];
+    (class.input_bytes, class.input_changes_per_s, scenario.seed) = (128.0.into(), 120.0.into(), seed);
+    scenario
+}
+
+#[test]
+fn a_leader_with_heavy_loss_or_jitter_is_replaced_once_and_within_the_stall_limit() {
+    for fields in [
+        "kind = 'packet_loss', loss_probability = 0.7",
+        "kind = 'packet_loss', loss_probability = 0.7, peer = 'zone:2'",
+        "kind = 'packet_loss', loss_probability = 0.9, direction = 'inbound'",
+        "kind = 'packet_loss', loss_probability = 0.9, direction = 'outbound'",
+        "kind = 'delay_packets', delay_ms = { dist = 'uniform', min = 0, max = 200 }",
+        "kind = 'cpu_throttle', quota_ms = 0.1, period_ms = 40",
+    ] {
+        for seed in 0..4 {
+            let scenario = create_degraded_scenario(seed, &[&format!("target = 'zone:1', {fields}")]);
+            let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+            assert_metric_at_most(&outcome, "stall_max_ms", 300.0);
+            let count = outcome.coverage.get_count("room.takeovers");
+            assert!(count <= ROOM_COUNT as u64, "{count} takeovers with {fields} and seed {seed}");
+        }
+    }
 }
