@@ -17,4 +17,4 @@ My first guess was that clients asked for a relay because a stopped match sends 
 
 **Cost.** In the second case two needless handovers remain, because no message says whether the forwarder reaches the reporter.
 
-**Test.** `players_who_contact_every_replica_do_not_make_leadership_rotate`.
+**Test.** `players_who_contact_every_replica_do_not_make_leadership_rotate`. Its first case had 46 takeovers in eight rooms.

@@ -47,8 +47,8 @@ struct UnreachedLeaders {
     forwardings: Vec<EventSeries<MemberId>>,
     /// Each with the end of its hold-down.
     hold_downs: Vec<(MemberId, u64)>,
-    /// The contact reports of each player since this replica transferred its leadership of a ballot for it.
-    reports_since_transfer: Vec<EventSeries<(SeatSet, Ballot)>>,
+    /// The contact reports of each player since this replica, as the leader of a ballot, found it cut off.
+    cut_off_reports: Vec<EventSeries<(SeatSet, Ballot)>>,
 }
 
 /// The forwarding side.
@@ -89,19 +89,15 @@ impl Relay {
         hold_downs.any(|&(member_id, end_us)| member_id == leader_id && now_us < end_us)
     }
 
-    /// Notes that this replica transfers leadership because the player of `seats` contacts a replica that is cut off.
-    pub fn record_cut_off_transfer(&mut self, now_us: u64, seats: SeatSet, ballot: Ballot) {
-        extend_series(
-            &mut self.unreached_leaders.get_or_insert_default().reports_since_transfer,
-            (seats, ballot),
-            now_us,
-        );
+    /// Notes that the player of `seats` contacts a replica that is cut off from this one, the leader of `ballot`.
+    pub fn record_cut_off_report(&mut self, now_us: u64, seats: SeatSet, ballot: Ballot) {
+        extend_series(&mut self.unreached_leaders.get_or_insert_default().cut_off_reports, (seats, ballot), now_us);
     }
 
-    /// Takes in a contact report for `seats`, and returns whether such reports have not stopped since such a
-    /// transfer before `ballot`. Another one would then not help either.
+    /// Takes in a contact report for `seats`, and returns whether such reports have not stopped since one that was
+    /// noted before `ballot`. The leader in between has then not helped, and neither would another transfer.
     pub fn check_failed_transfer(&mut self, now_us: u64, seats: SeatSet, ballot: Ballot) -> bool {
-        let mut all_series = self.unreached_leaders.iter_mut().flat_map(|leaders| &mut leaders.reports_since_transfer);
+        let mut all_series = self.unreached_leaders.iter_mut().flat_map(|leaders| &mut leaders.cut_off_reports);
         let series = all_series.find(|series| series.key.0 == seats && now_us <= series.latest_us + MAX_REPORT_GAP_US);
         series.is_some_and(|series| {
             series.latest_us = now_us;

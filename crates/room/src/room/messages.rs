@@ -176,19 +176,18 @@ impl Room {
             return;
         }
         leader.sequencer.restart_checksum_timeout(now_us);
-        if !leader.relayed_players.handle_cut_off_report(now_us, report.seats) || has_transfer_failed {
+        if has_transfer_failed {
             return;
         }
+        self.relay.record_cut_off_report(now_us, report.seats, ballot);
         // `peer` may reach both replicas, so that the player's replica can follow it and relay.
-        if is_stopped && self.replica.can_propose() {
-            self.start_transfer(now_us, peer.id, host);
-        } else if self.replica.get_awaited_receipt().is_some() {
+        match leader.relayed_players.handle_cut_off_report(now_us, report.seats) {
+            true if is_stopped && self.replica.can_propose() => self.start_transfer(now_us, peer.id, host),
             // A move is about to remove that replica, and a new leader would start the move's timeout again.
-            return;
-        } else {
-            self.plan_transfer(now_us, peer.id);
+            true if self.replica.get_awaited_receipt().is_some() => {}
+            true => _ = self.plan_transfer(now_us, peer.id),
+            false => {}
         }
-        self.relay.record_cut_off_transfer(now_us, report.seats, ballot);
     }
 
     /// Takes in a client's message about a snapshot.

@@ -93,3 +93,11 @@ fn a_leader_with_heavy_loss_or_jitter_is_replaced_once_and_within_the_stall_limi
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "stall_max_ms exceeds 300")]
+fn known_issue_heavy_loss_between_the_last_two_replicas_meets_the_stall_limit() {
+    let faults =
+        ["target = 'zone:2', kind = 'partition'", "target = 'zone:1', kind = 'packet_loss', loss_probability = 0.5"];
+    (0..4).for_each(|seed| assert_stall_at_most(&create_degraded_scenario(seed, &faults), 300.0));
+}
