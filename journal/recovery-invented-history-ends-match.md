@@ -10,3 +10,6 @@ change the outcome. With an empty disk one objection still decides; only a serve
 **Test.** `one_invented_history_does_not_end_a_match_that_three_disks_hold` failed before. The script passes, with and without `--control`.
 
 **Cost.** With two old disks, which is outside the fault model, a lone honest objector no longer stops the room.
+
+**The script's replacement.** Both of its restarts leave a session absent, so its end now meets the [wait for absent players](recovery-short-logs-end-together.md) and gets 503, and its liar exits before the recovery decides.
+`recovery-invented-history-ends-match-2` starts both limits after that wait, and also fails if a room is counted as lost. It loses 17 of 24 rooms on `c8de75d`, and none now.

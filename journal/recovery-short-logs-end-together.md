@@ -39,7 +39,7 @@ On real processes, the tester's room with a vacant seat resumes after 0.9 s inst
 `a_recovery_between_distant_zones_waits_for_absent_players_once` bounds the wait at 240 ms between zones. The seed that had repeated its recovery no longer did so before this fix, so its cause is inferred.
 
 **Found on the way.** Ten power losses 10 s apart restarted the wait until connected players timed out, because they excused only 30 s of it. They now excuse 5 minutes
-(`power_losses_that_keep_restarting_the_wait_do_not_time_out_a_connected_player`). A drain that begins during the wait takes that much longer, so the simulator's episodes start after it.
+(`power_losses_that_keep_restarting_the_wait_do_not_time_out_a_connected_player`). A drain that begins during the wait takes that much longer.
 
 A tester of the fix found two forks. The wait had counted the time in which only two servers were back, but those ask only the coordinator's clients. It now starts when all three have promised
 (`the_time_with_two_servers_does_not_shorten_the_wait_for_an_objection`). And an objection was forgotten if the third server returned with a longer short log. The former coordinator now passes it on.

@@ -14,3 +14,5 @@ Counting them from the first hello was no better.
 **What remains.** A device that is offline or slower leaves [no evidence](indistinguishable-executions.md).
 
 **Test.** `a_connected_second_device_objects_to_three_old_disks_that_its_predecessor_confirms` failed before.
+
+**Cost.** In that scenario the slowest room now takes 1.02 to 1.23 s (simulated, one run of ten power losses), so it still misses the target.

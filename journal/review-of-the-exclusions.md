@@ -26,6 +26,6 @@ Now a loss takes a zone's outage, the wipe of another zone, and a player who lea
 |---|---|
 | The promise check excused the wait for absent players after partitions too | Fixed: only after restarts. It still excuses the wait for an expired seat |
 | Seed 255 stalled a spectator for 370 ms under one version of the recovery's notices. It passes because fewer notices restored its trace | Open, and one of the [rare stalls](varied-seeds.md#open-failures) |
-| The simulator's episodes start after the wait for absent players, so no death or drain overlaps it | Open |
-| The timeout of all server tests rose from 30 to 51 s for that wait | Open |
-| `frames_that_a_roommate_queued…` has a pause timeout of 120 s, which hides a timeout during the wait | Open |
+| The simulator's episodes start after the wait for absent players, so no death or drain overlaps it | Fixed: they overlap it, and only a drain's 30 s start afterwards. Without that, seed 52001611 failed: 16 s of the wait, and then the redirects for absent players |
+| The timeout of all server tests rose from 30 to 51 s for that wait | Fixed: only for the three tests that meet it |
+| `frames_that_a_roommate_queued…` has a pause timeout of 120 s, which hides a timeout during the wait | Fixed: the default, and no session may time out. The player who is offline through two waits has 21 s more |

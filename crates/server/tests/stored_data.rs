@@ -11,7 +11,9 @@ use std::fs::{self, File};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
-use common::{API_KEY, Player, TestServer, build_options_in_subnet, play_frames, play_until, wait_until};
+use common::{
+    API_KEY, Player, TestServer, allow_seat_wait, build_options_in_subnet, play_frames, play_until, wait_until,
+};
 use framelog_client::{Checkpoint, SessionConfig, UdpSession};
 use serde_json::{Value, json};
 use tempfile::TempDir;
@@ -154,6 +156,7 @@ fn idempotency_keys_still_name_their_rooms() {
 #[ignore = "takes 25 s"]
 fn slow_a_running_match_continues_with_its_tokens_and_a_checkpoint() {
     test_releases_concurrently(|release| {
+        allow_seat_wait();
         let cluster = StoredCluster::start(&release);
         let tokens = release.read_json_fixture("running.creation.json")["tokens"].take();
         let spectator_token = release.read_json_fixture("running.spectator.json")["token"].take();
@@ -182,6 +185,7 @@ fn slow_a_running_match_continues_with_its_tokens_and_a_checkpoint() {
 #[test]
 #[ignore = "takes 25 s"]
 fn slow_history_files_keep_their_frames() {
+    allow_seat_wait();
     let cluster = StoredCluster::start(&RELEASE_C8DE75D);
     let frame_lines = String::from_utf8(RELEASE_C8DE75D.read_fixture("large.frames")).unwrap();
     let expand_frame = |line| hex::decode(line).unwrap().into_iter().flat_map(|byte| [byte; 128]).collect();
@@ -196,6 +200,7 @@ fn slow_history_files_keep_their_frames() {
 #[ignore = "takes 25 s"]
 fn slow_a_running_room_recovers_after_all_servers_have_changed_their_addresses() {
     test_releases_concurrently(|release| {
+        allow_seat_wait();
         let cluster = StoredCluster::start(&Release { subnet: [release.subnet[0], 1], ..release });
         let room_id = release.read_json_fixture("running.creation.json")["room_id"].take();
         let path = format!("/v1/rooms/{}", room_id.as_str().unwrap());
