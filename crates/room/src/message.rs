@@ -29,6 +29,7 @@ const SESSION_KIND: u8 = 72;
 const HISTORY_CHECK_HEADER: [u8; 4] = [3, 0, 0, 90];
 const CHECK_DURATION_KIND: u8 = 91;
 const PROVEN_PREFIX_HEADER: [u8; 4] = [3, 0, 0, 92];
+const WITNESS_REQUEST_HEADER: [u8; 4] = [3, 0, 0, 93];
 
 /// The client's connection that a message came on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -144,6 +145,8 @@ pub(crate) enum RoomMessage<'a> {
     HistoryCheck { epoch: u64 },
     /// The answer: for how long the sender has seen history checks run in this pause. It is encoded like `Age`.
     CheckDuration { duration_ms: u32 },
+    /// Like `HistoryCheck`, in a recovery from two nodes. It starts like `Age`.
+    WitnessRequest { epoch: u64, promise_age_ms: u32 },
     /// From a replica that has verified a receipt for a prefix which it lacks. It starts like `Age`.
     ProvenPrefix(ProvenPrefix),
     /// From a replica that may be unable to serve its clients of this kind.
@@ -220,6 +223,11 @@ impl<'a> RoomMessage<'a> {
                 writer.write_bytes(&HISTORY_CHECK_HEADER);
                 writer.write_varint(epoch);
             }
+            Self::WitnessRequest { epoch, promise_age_ms } => {
+                writer.write_bytes(&WITNESS_REQUEST_HEADER);
+                writer.write_varint(epoch);
+                writer.write_varint(promise_age_ms);
+            }
             Self::ProvenPrefix(ProvenPrefix { length, chain_hash }) => {
                 writer.write_bytes(&PROVEN_PREFIX_HEADER);
                 writer.write_varint(length);
@@ -260,6 +268,9 @@ impl<'a> RoomMessage<'a> {
                 length: reader.read_varint()?,
                 chain_hash: reader.read_u64()?,
             }));
+        }
+        if let Some(mut reader) = bytes.strip_prefix(&WITNESS_REQUEST_HEADER).map(Reader::new) {
+            return Ok(Self::WitnessRequest { epoch: reader.read_varint()?, promise_age_ms: reader.read_varint()? });
         }
         let reader = &mut Reader::new(bytes);
         Ok(match reader.read_u8()? {

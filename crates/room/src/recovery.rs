@@ -174,8 +174,7 @@ impl Recovery {
     #[cold]
     pub fn get_report_request(&self, now_us: u64, replica: &Replica) -> Option<ReportRequest> {
         let Some(epoch) = replica.get_witness_request() else {
-            let epoch = self.check_notices.find_current_notice(now_us)?.epoch;
-            return Some(ReportRequest { epoch, is_history_check: true, promise_age_ms: 0 });
+            return Some(self.check_notices.find_current_notice(now_us)?.request);
         };
         let age_us = self.promise_age.filter(|(age_epoch, _)| *age_epoch == epoch).map_or(0, |(_, age_us)| age_us);
         // A client's clock may be slower by as much as the margin of its lease allows.
@@ -189,7 +188,7 @@ impl Recovery {
         for stored in self.history_reports.iter().filter(|stored| stored.is_verified_objection(replica.get_log())) {
             let WitnessReport { length, chain_hash: hash, .. } = stored.report;
             let upstream = Upstream {
-                witness: Some(Witness { nonce: notice.epoch, length, hash }),
+                witness: Some(Witness { nonce: notice.request.epoch, length, hash }),
                 receipt_tag: Some(host.sign_receipt(length, hash)),
                 lease_status: stored.lease_status,
                 ..Upstream::default()
@@ -254,6 +253,19 @@ impl Recovery {
         committed: &CommittedLog,
         host: &mut impl Host,
     ) -> Option<u64> {
+        let deadline_us = self.answer_request(now_us, replica, committed, host);
+        let request = replica.get_witness_request().and_then(|_| self.get_report_request(now_us, replica));
+        let notice_us = request.map(|request| self.check_notices.send_notice(now_us, request, replica, host));
+        deadline_us.into_iter().chain(notice_us).min()
+    }
+
+    fn answer_request(
+        &mut self,
+        now_us: u64,
+        replica: &mut Replica,
+        committed: &CommittedLog,
+        host: &mut impl Host,
+    ) -> Option<u64> {
         let start_us = *self.start_us.get_or_insert(now_us);
         let epoch = replica.get_witness_request()?;
         let log = replica.get_log();
@@ -312,8 +324,7 @@ impl Recovery {
                 finish_history_check(now_us, check, &verdicts, replica, host);
                 return None;
             }
-            let notice_us = self.check_notices.send_notice(now_us, epoch, replica, host);
-            return Some(retry_us.unwrap_or(notice_us).min(deadline_us));
+            return Some(retry_us.unwrap_or(u64::MAX).min(deadline_us));
         }
         let min_blocking_verdict = if history.has_ended() { Verdict::VerifiedMismatch } else { Verdict::Mismatch };
         if !is_loaded || verdicts.iter().any(|verdict| *verdict >= min_blocking_verdict) {

@@ -204,7 +204,7 @@ impl Room {
         if recovery.handle_report(sender, upstream, &self.replica, &self.committed, host) {
             self.due_stages.insert(StageSet::ALL_WORK);
         } else if let Some(notice) = recovery.check_notices.find_current_notice(now_us)
-            && upstream.witness.is_some_and(|witness| witness.nonce == notice.epoch)
+            && upstream.witness.is_some_and(|witness| witness.nonce == notice.request.epoch)
         {
             self.relay.send_message(now_us, sender, upstream, &notice.coordinator, host);
         }

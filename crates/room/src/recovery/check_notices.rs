@@ -1,11 +1,12 @@
-//! The coordinator of a history check tells the other replicas that it is still waiting.
+//! The coordinator of a recovery tells the other replicas that it is still waiting for reports.
 //!
-//! They then start no rival recovery, and ask their own clients, which may not reach the coordinator. They also
-//! count the time, so that the wait does not start again when the coordinator restarts or changes.
+//! They then ask their own clients, which may not reach the coordinator. In a history check they also start no rival recovery,
+//! and count the time, so that the wait does not start again when the coordinator restarts or changes.
 
 use framelog_protocol::{Member, MemberId};
 use framelog_replication::Replica;
 
+use super::ReportRequest;
 use crate::Host;
 use crate::message::RoomMessage;
 
@@ -15,13 +16,14 @@ const NOTICE_TIMEOUT_US: u64 = 5 * NOTICE_INTERVAL_US;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct CheckNotice {
     pub coordinator: Member,
-    pub epoch: u64,
+    pub request: ReportRequest,
     received_us: u64,
 }
 
 #[derive(Debug, Default)]
 pub(crate) struct CheckNotices {
     next_send_us: u64,
+    sent_epoch: u64,
     latest_notice: Option<Box<CheckNotice>>,
     /// When this replica last sent or received a notice.
     latest_check_us: Option<u64>,
@@ -31,14 +33,30 @@ pub(crate) struct CheckNotices {
 }
 
 impl CheckNotices {
-    /// Sends the notice of this replica's check of `epoch` if it is due, and returns when the next one is.
-    pub(super) fn send_notice(&mut self, now_us: u64, epoch: u64, replica: &Replica, host: &mut impl Host) -> u64 {
-        if now_us >= self.next_send_us {
-            replica.get_supporters().for_each(|voter| RoomMessage::HistoryCheck { epoch }.send(voter, host));
-            self.next_send_us = now_us + NOTICE_INTERVAL_US;
-            self.extend_duration(now_us);
+    /// Sends the notice of this replica's `request` if it is due, and returns when the next one is.
+    pub(super) fn send_notice(
+        &mut self,
+        now_us: u64,
+        request: ReportRequest,
+        replica: &Replica,
+        host: &mut impl Host,
+    ) -> u64 {
+        let ReportRequest { epoch, is_history_check, promise_age_ms } = request;
+        if now_us >= self.next_send_us || epoch != self.sent_epoch {
+            let notice = if is_history_check {
+                self.extend_duration(now_us);
+                RoomMessage::HistoryCheck { epoch }
+            } else {
+                RoomMessage::WitnessRequest { epoch, promise_age_ms }
+            };
+            replica.get_supporters().for_each(|voter| notice.send(voter, host));
+            (self.next_send_us, self.sent_epoch) = (now_us + NOTICE_INTERVAL_US, epoch);
         }
         self.next_send_us
+    }
+
+    pub fn handle_request(&mut self, now_us: u64, coordinator: &Member, request: ReportRequest) {
+        self.latest_notice = Some(Box::new(CheckNotice { coordinator: *coordinator, request, received_us: now_us }));
     }
 
     pub fn handle_notice(
@@ -50,7 +68,11 @@ impl CheckNotices {
         host: &mut impl Host,
     ) {
         if replica.extend_promise(now_us, coordinator.id, epoch, host) {
-            self.latest_notice = Some(Box::new(CheckNotice { coordinator: *coordinator, epoch, received_us: now_us }));
+            self.handle_request(
+                now_us,
+                coordinator,
+                ReportRequest { epoch, is_history_check: true, promise_age_ms: 0 },
+            );
             self.extend_duration(now_us);
             // Most checks end sooner.
             if self.duration_us >= NOTICE_TIMEOUT_US {
@@ -78,7 +100,7 @@ impl CheckNotices {
         durations_us.into_iter().nth_back(node_count.saturating_sub(2)).unwrap_or(0)
     }
 
-    /// Returns the check that another replica is running.
+    /// Returns the request that another replica has open.
     pub fn find_current_notice(&self, now_us: u64) -> Option<&CheckNotice> {
         self.latest_notice.as_deref().filter(|notice| now_us < notice.received_us + NOTICE_TIMEOUT_US)
     }

@@ -9,7 +9,7 @@ use crate::ages::{AGE_REPORT_INTERVAL_US, LateFrame, Milestone, RECORD_AGE_NOTE_
 use crate::checksum_handover::discard_old_reports;
 use crate::message::{ContactReport, RoomMessage, Sender, SessionRole};
 use crate::presence::{Access, forward_report, is_recent_contact};
-use crate::recovery::is_witness;
+use crate::recovery::{ReportRequest, is_witness};
 use crate::role::Role;
 use crate::timers::Timer;
 use crate::{Host, StageSet};
@@ -106,6 +106,12 @@ impl Room {
                 self.cold.recovery.forward_objections(now_us, &self.replica, host);
                 self.forward_missing_prefix(Some(peer), host);
             }
+            (RoomMessage::WitnessRequest { epoch, promise_age_ms }, _) if self.leadership.is_leaderless() => {
+                let request = ReportRequest { epoch, is_history_check: false, promise_age_ms };
+                self.cold.recovery.check_notices.handle_request(now_us, peer, request);
+                self.forward_missing_prefix(Some(peer), host);
+            }
+            (RoomMessage::WitnessRequest { .. }, _) => {}
             (RoomMessage::ProvenPrefix(prefix), _) => self.require_prefix(now_us, prefix, host),
             (RoomMessage::TakeoverRequest(kind), _) => {
                 self.delivery.handle_takeover_request(now_us, kind, &mut self.timers)

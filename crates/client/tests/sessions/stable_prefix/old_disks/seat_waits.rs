@@ -161,6 +161,33 @@ fn a_player_who_reaches_only_one_replica_does_not_delay_a_recovery() {
 }
 
 #[test]
+fn players_who_each_reach_one_of_two_servers_complete_their_recovery() {
+    for (stopped_node, restarted_node) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        for (lag_ms, absence_ms) in [(0, 0), (200, 0), (200, 19_500)] {
+            let mut game = Match::new(SETTINGS);
+            game.world.is_running[restarted_node] = false;
+            game.world.run_for_ms(lag_ms);
+            game.set_links_up(false);
+            let world = &mut game.world;
+            world.is_running = [0, 1, 2].map(|node| node != stopped_node);
+            world.restart_node(restarted_node);
+            world.run_for_ms(absence_ms);
+            for (index, player) in world.players.iter_mut().enumerate() {
+                player.set_link_up(true);
+                player.uplink.is_blocked = [0, 1, 2].map(|node| (node == restarted_node) == (index == 0));
+            }
+            world.measure_for_ms(3000);
+            let frame_count = world.players[0].stats.confirmed_frame_count;
+            assert!(
+                frame_count > 60,
+                "{frame_count} frames for {:?}",
+                (stopped_node, restarted_node, lag_ms, absence_ms)
+            );
+        }
+    }
+}
+
+#[test]
 fn players_who_return_late_in_their_window_complete_a_recovery_from_two_servers() {
     for (restart_ms, absence_ms) in [(0, 19_500), (8000, 19_500), (16_000, 19_500), (0, 50_000)] {
         for restart_count in [1, 2] {
