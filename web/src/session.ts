@@ -353,6 +353,12 @@ export class Session {
         this.#getHandle(),
         Math.round((performance.now() - startTimeMs) * 1000),
       );
+      // A hidden tab's next `advance` is too late for the last checksum. The game may still submit its outcome first.
+      queueMicrotask(() => {
+        if (this.#handle !== undefined) {
+          this.#sendDatagrams();
+        }
+      });
     }
   }
 

@@ -196,6 +196,10 @@ impl RequestSource for UdpSession {
     fn poll_request(&mut self) -> Option<Request<'_>> {
         if let Some(start_time) = self.request_start_time.take_if(|_| !self.session.has_requests()) {
             self.session.report_request_time(start_time.elapsed().as_micros().try_into().unwrap_or(u32::MAX));
+            // The next `advance` of a slow game loop may come after the leader's timeout.
+            if self.session.has_final_report() {
+                let _ = self.send_datagrams();
+            }
         }
         self.session.poll_request()
     }

@@ -115,6 +115,15 @@ impl Session {
             && self.get_history().is_some_and(|history| history.get_outcome(self.get_local_seats()).is_none())
     }
 
+    /// Returns whether the game has supplied all that the leader awaits after the last frame.
+    #[cfg(feature = "udp")]
+    pub(crate) fn has_final_report(&self) -> bool {
+        let has_outcome = self.outbox.as_ref().is_some_and(|outbox| outbox.get_outcome_action().is_some());
+        self.lifecycle == Lifecycle::Active
+            && self.rollback.has_all_checksums()
+            && (has_outcome || !self.settings.features.contains(Feature::Outcomes))
+    }
+
     /// Returns no bytes if the game has submitted no outcome.
     pub(super) fn encode_outcome(&self) -> Vec<u8> {
         let mut bytes = Vec::new();

@@ -345,6 +345,9 @@ impl RequestSource for Session {
     fn report_checksum(&mut self, frame: u32, checksum: u64) {
         if frame < self.rollback.get_confirmed_frame_count() && !self.is_spectator() {
             self.checksums.push(frame, checksum);
+            if self.lifecycle == Lifecycle::Active && self.rollback.has_requested_last_checksum() {
+                self.next_round_us = self.now_us;
+            }
         }
     }
 }

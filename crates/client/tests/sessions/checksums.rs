@@ -1,9 +1,10 @@
 //! What a match's result says about the players' checksums.
 
-use framelog_client::{Event, Feature, SeatSet, SessionConfig};
+use framelog_client::{DatagramQueue, Event, Feature, Request, RequestSource, SeatSet, SessionConfig};
 use framelog_cluster::ChecksumAgreement::{self, Agreed, Disagreed, Unreported};
 use framelog_cluster::{ApiRequest, ApiResponse, RoomInfo};
 
+use crate::player::Execution;
 use crate::world::{SETTINGS, World};
 
 const FRAME_LIMIT: u32 = 200;
@@ -494,4 +495,31 @@ fn last_agreed_frame_is_the_last_that_two_games_reported() {
         let verdict = assert_verdict(&mut world, (Agreed, &[], &[])).get_checksum_verdict().unwrap();
         assert!(matches!(verdict.last_agreed_frame, Some(180..=200)), "{verdict:?}");
     }
+}
+
+#[test]
+fn last_checksum_is_due_as_soon_as_the_game_has_reported_it() {
+    let mut world = create_match();
+    run_until_frame_count(&mut world, FRAME_LIMIT - 3);
+    world.players[1].execution = Execution::Stalled;
+    world.run_for_ms(300);
+    let player = &mut world.players[1];
+    let (session, mut datagrams) = (&mut player.session, DatagramQueue::default());
+    let now_us = session.get_next_deadline_us() + 300_000;
+    player
+        .socket_buffer
+        .drain(..)
+        .for_each(|(source, mut bytes)| _ = session.handle_datagram(now_us, source, &mut bytes));
+    session.advance(now_us);
+    session.transmit(now_us, &mut datagrams);
+    let mut reported_frame = None;
+    while let Some(request) = session.poll_request() {
+        if let Request::ReportChecksum { frame, .. } = request {
+            session.report_checksum(frame, 0);
+            reported_frame = Some(frame);
+        }
+    }
+    datagrams.clear();
+    session.transmit(now_us, &mut datagrams);
+    assert_eq!((reported_frame, datagrams.is_empty()), (Some(LAST_FRAME), false));
 }

@@ -51,3 +51,21 @@ fn round_trip_is_measured_however_many_datagrams_are_in_flight() {
     let rtt_us = world.players[0].session.get_network_stats().rtt_us;
     assert!(rtt_us > Some(600_000), "{rtt_us:?}");
 }
+
+#[test]
+fn slow_game_loop_keeps_up_with_large_inputs() {
+    for (tick_hz, render_hz) in [(60, 1), (120, 2)] {
+        let mut config = SessionConfig::default();
+        config.catch_up_frames_per_advance = 1000;
+        let mut world = World::with_players(RoomSettings::new(4, tick_hz, 128), config);
+        world.players.iter_mut().for_each(|player| player.change_probability = 1.0);
+        world.run_for_ms(1000);
+        world.players[0].render_interval_us = Some(1_000_000 / render_hz);
+        world.players[0].set_link_up(false);
+        world.run_for_ms(3000);
+        world.players[0].set_link_up(true);
+        world.run_for_ms(12_000);
+        let [count, expected_count] = [0, 1].map(|index| world.players[index].get_confirmed_frame_count());
+        assert!(count + 2 * tick_hz > expected_count, "{count} of {expected_count} frames at {tick_hz} Hz");
+    }
+}

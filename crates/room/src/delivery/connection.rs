@@ -384,9 +384,11 @@ impl Connection {
         }
         let draw_challenge = || host.get_random() as u32;
         let is_new_path = self.path.handle_datagram(source, byte_count, upstream.path_response, draw_challenge);
-        if is_new_path || self.is_unsolicited || self.is_silent(now_us) {
+        if is_new_path || self.is_unsolicited {
             self.window.restart();
             self.is_unsolicited = false;
+        } else if self.is_silent(now_us) {
+            self.window.end_silence(upstream.acknowledged_length);
         }
         if let Some(settings) = settings
             && (upstream.wait_tolerance_2ms != self.link_state.wait_tolerance_2ms || self.cadence == Cadence::default())

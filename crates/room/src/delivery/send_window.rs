@@ -148,6 +148,15 @@ impl SendWindow {
         };
     }
 
+    /// Restarts after a silence that a message with `acknowledged_length` has ended. If that is the first acknowledgement
+    /// since the previous restart and shows no loss, the silence is the interval of a slow game loop, so the window grows.
+    pub fn end_silence(&mut self, acknowledged_length: u32) {
+        let is_slow_loop = self.ambiguous_length.is_some() && acknowledged_length == self.sent_length;
+        let sent_bytes = self.round_trip.filter(|_| is_slow_loop).map_or(0, |round_trip| round_trip.sent_bytes);
+        self.restart();
+        self.window_bytes = sent_bytes.saturating_mul(2).clamp(INITIAL_WINDOW_BYTES, MAX_WINDOW_BYTES);
+    }
+
     /// Takes in the acknowledgement of the client's newest message.
     #[inline]
     pub fn handle_acknowledgement(&mut self, now_us: u64, upstream: &Upstream, cadence: Cadence) {

@@ -6,6 +6,7 @@
 mod actions;
 mod checksum_vote;
 mod checksums;
+mod clock_drift;
 mod deadline;
 mod frames;
 mod input_buffer;
@@ -24,6 +25,7 @@ use framelog_protocol::{
 use framelog_replication::Replica;
 
 use self::checksums::ChecksumComparer;
+use self::clock_drift::ClockDrift;
 use self::frames::FrameCloser;
 pub(crate) use self::inputs::{Inputs, get_presence_timeout_us};
 pub(crate) use self::schedule::Schedule;
@@ -78,6 +80,8 @@ pub(crate) struct Sequencer {
     /// The takeover, or the end of the latest stall. After a clock jump the players follow the schedule, so the frames
     /// from then on can advance room time faster than real time.
     resumed_at: ClockReading,
+    /// Present once a seat has been absent.
+    clock_drift: Option<Box<ClockDrift>>,
 }
 
 fn get_join_deadline_us(now_us: u64, age_us: u64, history: &History) -> u64 {
@@ -94,6 +98,7 @@ impl Sequencer {
             resumed_at: ClockReading::before_next_frame(context.now_us, &tail),
             tail: Tail::new(tail),
             expiry_check: None,
+            clock_drift: None,
             checksums: None,
             inherited_agreed_frame_count: 0,
             deferred_outcomes: Vec::new(),
@@ -265,6 +270,15 @@ impl Sequencer {
             if self.tail.has_all_frames() || !self.tail.get_group_state(seats).is_some_and(is_absent) {
                 continue;
             }
+            let absent_frame_count = self.tail.get_group_state(seats).map_or(0, |state| state.absent_frame_count);
+            let absence_us = self.tail.get_settings().get_frame_time_us(absent_frame_count);
+            let excess_us = self.clock_drift.get_or_insert_default().measure_excess_us(
+                context.now_us,
+                absence_us,
+                context.replica,
+                host,
+            );
+            context.presence.discount_room_time(excess_us, &self.tail, seats);
             context.presence.extend_window(self.resumed_at, &self.tail, frame_us, seats);
             match context.presence.get_time_to_expiry_us(due_us, queue_delay_us, &self.tail, frame_us, seats) {
                 0 => {

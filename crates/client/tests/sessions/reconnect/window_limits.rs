@@ -124,6 +124,10 @@ fn window_stops_in_a_pause_between_the_last_frame_and_the_end() {
     }
 }
 
+fn end_room(world: &mut World) {
+    world.call_api(ApiRequest::EndRoom { room_id: world.get_room().room_id });
+}
+
 /// Returns the state of a browser whose first attempt starts `attempt_ms` after its last packet, and takes
 /// `handshake_count` round trips before its first datagram. `inject_fault` runs 1 s into the outage.
 fn reconnect_browser(
@@ -163,8 +167,36 @@ fn a_browser_on_a_slow_link_keeps_its_seat_through_an_outage_of_19_4_s() {
 
 #[test]
 fn a_browser_on_a_slow_link_gets_the_frames_of_an_ended_match_after_an_outage_of_19_4_s() {
-    let end_room = |world: &mut World| _ = world.call_api(ApiRequest::EndRoom { room_id: world.get_room().room_id });
     assert_eq!(reconnect_browser((400, 19_400 + 650, 3), end_room), SessionState::Ended);
     let refusal = SessionState::Failed(SessionError::Refused(Refusal::RoomEnded));
     assert_eq!(reconnect_browser((400, 21_000, 2), end_room), refusal);
+}
+
+/// Returns the state of a player after `absence_ms` under a leader whose clock is 10% fast. `inject_fault` runs
+/// `fault_ms` into the absence.
+fn reconnect_with_fast_clock(absence_ms: u64, fault_ms: u64, inject_fault: fn(&mut World)) -> SessionState {
+    let mut world = World::start_match();
+    let leader = world.get_leader();
+    world.clock_drift_percent[leader] = 10;
+    world.run_for_ms(2000);
+    world.players[0].set_link_up(false);
+    world.run_for_ms(fault_ms);
+    inject_fault(&mut world);
+    reconnect_after(&mut world, absence_ms - fault_ms)
+}
+
+#[test]
+fn fast_clock_of_the_leader_does_not_shorten_the_window() {
+    for inject_fault in [|_: &mut World| {}, stop_leader] {
+        for fault_ms in [6000, 17_000] {
+            assert_ne!(reconnect_with_fast_clock(19_400, fault_ms, inject_fault), SEAT_EXPIRED, "{fault_ms} ms");
+            assert_eq!(reconnect_with_fast_clock(21_000, fault_ms, inject_fault), SEAT_EXPIRED, "{fault_ms} ms");
+        }
+    }
+}
+
+#[test]
+#[should_panic(expected = "left: Failed(Refused(RoomEnded))")]
+fn known_issue_a_fast_clock_does_not_shorten_the_window_after_the_end() {
+    assert_eq!(reconnect_with_fast_clock(19_400, 2000, end_room), SessionState::Ended);
 }

@@ -1,0 +1,42 @@
+//! By how much the leader's clock, and so room time, runs faster than the clocks of all its followers.
+
+use framelog_protocol::MemberId;
+use framelog_replication::Replica;
+
+use crate::Host;
+
+const SAMPLE_INTERVAL_US: u64 = 1_000_000;
+/// Their median ignores a jump or a stop of any clock.
+const INTERVAL_COUNT: usize = 5;
+/// A smaller excess may be the age of a heartbeat, and fits the margin of a reconnect window of 20 s.
+const MIN_EXCESS_PERMILLE: u16 = 15;
+
+#[derive(Debug, Default)]
+pub(super) struct ClockDrift {
+    sample_us: u64,
+    peer_clocks_us: Vec<(MemberId, u32)>,
+    /// For each recent interval, the part of it that no follower's clock has counted.
+    excesses_permille: [u16; INTERVAL_COUNT],
+}
+
+impl ClockDrift {
+    /// Returns the part of the latest `duration_us` on the local clock that has not passed for any follower.
+    pub fn measure_excess_us(&mut self, now_us: u64, duration_us: u64, replica: &Replica, host: &impl Host) -> u64 {
+        let interval_us = now_us.saturating_sub(self.sample_us);
+        if interval_us >= SAMPLE_INTERVAL_US {
+            let peer_intervals_us = (self.peer_clocks_us.drain(..))
+                .filter_map(|(peer_id, clock_us)| Some(host.get_peer_clock_us(peer_id)?.wrapping_sub(clock_us)));
+            if let Some(peer_interval_us) = peer_intervals_us.max() {
+                self.excesses_permille.rotate_right(1);
+                self.excesses_permille[0] =
+                    (interval_us.saturating_sub(peer_interval_us.into()) * 1000 / interval_us) as u16;
+            }
+            let peer_ids = replica.get_members().map(|member| member.id).filter(|id| *id != host.get_local().id);
+            self.peer_clocks_us.extend(peer_ids.filter_map(|id| Some((id, host.get_peer_clock_us(id)?))));
+            self.sample_us = now_us;
+        }
+        let mut excesses_permille = self.excesses_permille;
+        let median_permille = *excesses_permille.select_nth_unstable(INTERVAL_COUNT / 2).1;
+        if median_permille < MIN_EXCESS_PERMILLE { 0 } else { duration_us * u64::from(median_permille) / 1000 }
+    }
+}
