@@ -506,10 +506,7 @@ fn last_checksum_is_due_as_soon_as_the_game_has_reported_it() {
     let player = &mut world.players[1];
     let (session, mut datagrams) = (&mut player.session, DatagramQueue::default());
     let now_us = session.get_next_deadline_us() + 300_000;
-    player
-        .socket_buffer
-        .drain(..)
-        .for_each(|(source, mut bytes)| _ = session.handle_datagram(now_us, source, &mut bytes));
+    player.socket_buffer.drain(..).for_each(|(source, mut bytes)| session.handle_datagram(now_us, source, &mut bytes));
     session.advance(now_us);
     session.transmit(now_us, &mut datagrams);
     let mut reported_frame = None;
@@ -522,4 +519,23 @@ fn last_checksum_is_due_as_soon_as_the_game_has_reported_it() {
     datagrams.clear();
     session.transmit(now_us, &mut datagrams);
     assert_eq!((reported_frame, datagrams.is_empty()), (Some(LAST_FRAME), false));
+}
+
+#[test]
+fn stored_checksums_cause_no_endless_rewrites_of_the_wal_and_are_discarded_at_the_end() {
+    let settings = SETTINGS.with_seat_count(16).with_tick_hz(4).with_frame_limit(10_000);
+    let mut world = World::with_players(settings.with_reconnect_window_ms(300_000), SessionConfig::default());
+    world.players.iter_mut().for_each(|player| player.change_probability = 0.0);
+    let run_for_s = |world: &mut World, duration_s| (0..duration_s * 200).for_each(|_| world.run_step(5000));
+    run_for_s(&mut world, 1);
+    world.players[1].set_link_up(false);
+    run_for_s(&mut world, 80);
+    let written_bytes: usize = world.disks[0].iter().map(|(_, batch)| batch.len()).sum();
+    assert!(written_bytes < 1 << 20, "{written_bytes} bytes were written");
+    assert_verdict(&mut world, (Unreported, &[], &[1]));
+    run_for_s(&mut world, 2);
+    let room_id = world.get_room().room_id;
+    for index in 0..3 {
+        assert_eq!(world.get_node(index).get_room(room_id).unwrap().get_replica().iter_attachments().count(), 0);
+    }
 }

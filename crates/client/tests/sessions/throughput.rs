@@ -55,8 +55,7 @@ fn round_trip_is_measured_however_many_datagrams_are_in_flight() {
 #[test]
 fn slow_game_loop_keeps_up_with_large_inputs() {
     for (tick_hz, render_hz) in [(60, 1), (120, 2)] {
-        let mut config = SessionConfig::default();
-        config.catch_up_frames_per_advance = 1000;
+        let config = SessionConfig { catch_up_frames_per_advance: 1000, ..Default::default() };
         let mut world = World::with_players(RoomSettings::new(4, tick_hz, 128), config);
         world.players.iter_mut().for_each(|player| player.change_probability = 1.0);
         world.run_for_ms(1000);

@@ -113,6 +113,7 @@ impl Node {
         slot.length_samples.add_sample(slot.room.get_replica().get_log().get_length());
         let room = &mut slot.room;
         room.remove_idle_connections(now_us);
+        room.discard_old_checksums();
         let is_local_or_departed =
             |node_id| node_id == self.context.get_local().id.node_id || self.cluster.has_node_departed(node_id);
         room.set_last_replica(
@@ -125,8 +126,9 @@ impl Node {
             self.maintenance.visited_load.add_replica(history, spectator_count);
         }
         monitor_contacts(&mut self.context, room.get_replica());
+        let replica = room.get_replica();
         self.maintenance.visited_state_bytes +=
-            room.get_replica().get_log().get_tail_byte_count() as u64 + FIXED_STATE_BYTES;
+            (replica.get_log().get_tail_byte_count() + replica.count_attachment_bytes()) as u64 + FIXED_STATE_BYTES;
         self.retire_expired_room(index);
     }
 

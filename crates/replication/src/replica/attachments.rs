@@ -9,6 +9,8 @@ use crate::record::write_attachment;
 
 /// Beyond this count the oldest attachment is discarded.
 const MAX_ATTACHMENT_COUNT: usize = 8192;
+/// The length, the room id and the type of a WAL record.
+const MAX_RECORD_HEADER_BYTES: usize = 12;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Attachments(VecDeque<Box<[u8]>>);
@@ -33,6 +35,11 @@ impl Replica {
     /// Iterates from the oldest on. After a restart, this can include duplicates and discarded attachments.
     pub fn iter_attachments(&self) -> impl Iterator<Item = &[u8]> {
         self.attachments.0.iter().map(AsRef::as_ref)
+    }
+
+    /// Returns at least the size of the attachments' records in a snapshot.
+    pub fn count_attachment_bytes(&self) -> usize {
+        self.iter_attachments().map(|attachment| attachment.len() + MAX_RECORD_HEADER_BYTES).sum()
     }
 
     /// Discards the attachments for which `is_needed` is false, from the memory and from later snapshots.

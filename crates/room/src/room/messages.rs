@@ -6,7 +6,6 @@ use framelog_protocol::{ConnectionId, DecodeError, Hello, Member, MemberId, Tran
 
 use super::Room;
 use crate::ages::{AGE_REPORT_INTERVAL_US, LateFrame, Milestone, RECORD_AGE_NOTE_INDEX};
-use crate::checksum_handover::discard_old_reports;
 use crate::message::{ContactReport, RoomMessage, Sender, SessionRole};
 use crate::presence::{Access, forward_report, is_recent_contact};
 use crate::recovery::{ReportRequest, is_witness};
@@ -67,7 +66,6 @@ impl Room {
                 let sent_us = now_us.saturating_sub(host.get_round_trip_us(peer.id) / 2);
                 self.schedule = Some(estimator.handle_report(sent_us, report));
                 self.cold.agreed_frames.handle_report(report.agreed_frame_count, &mut self.replica, host);
-                discard_old_reports(&mut self.replica, self.committed.get_frame_count());
             }
             (RoomMessage::Differences(summary), _) if is_from_leader => summary.store_notes(&mut self.replica, host),
             (RoomMessage::OpenReports(reports), _) if is_from_leader => {

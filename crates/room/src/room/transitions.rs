@@ -5,6 +5,7 @@ use framelog_replication::EntryRun;
 
 use super::Room;
 use crate::ages::{AGE_REPORT_INTERVAL_US, LateFrame, MIN_LATENESS_US, Milestone};
+use crate::checksum_handover::discard_old_reports;
 use crate::committed::LogChanges;
 use crate::end_confirmation::{has_committed_end, propose_confirmation};
 use crate::progress::{assume_schedule, send_progress_report};
@@ -62,6 +63,12 @@ impl Room {
     pub fn remove_idle_connections(&mut self, now_us: u64) {
         self.delivery.remove_idle_connections(now_us);
         self.cold.snapshots.remove_idle_snapshots(now_us);
+    }
+
+    /// Discards the stored checksums that no leader will compare. Call it once a second.
+    pub fn discard_old_checksums(&mut self) {
+        let frame_count = self.get_ended_us().map_or(self.committed.get_frame_count(), |_| u32::MAX);
+        discard_old_reports(&mut self.replica, frame_count);
     }
 
     /// Postpones the timeouts that lead to a final refusal by `stall_us`, in which this node could not hear players.

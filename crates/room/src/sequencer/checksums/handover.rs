@@ -114,7 +114,6 @@ impl Sequencer {
             summary.store_notes(replica, host);
             RoomMessage::Differences(summary).broadcast(replica, host);
         }
-        discard_old_reports(replica, self.tail.get_frame_count());
         let seat_states = self.tail.get_seats();
         // A seat that has had a backfill may have the reports of its former player.
         let may_have_gone =
