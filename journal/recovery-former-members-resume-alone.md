@@ -14,4 +14,4 @@
 
 **Test.** `former_members_with_old_disks_wait_for_the_rest_of_their_cluster` failed before.
 
-**Cost.** If half of the servers do not return from a power loss, rooms whose three servers did return stay paused too.
+**Cost.** If half of the servers do not return from a power loss, a room whose three servers did return stays paused too, unless [all its players are connected](recovery-three-intact-disks-wait-for-cluster.md).

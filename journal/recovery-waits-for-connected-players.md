@@ -13,7 +13,7 @@ so `select_reports` returns `None`, as it does for an absent player.
 | The same before the first frame. A full lobby would not wait, but a kicked seat with `backfill` counts as silent, even if its session answers | 34003525, 34003968, 36004123, 36005132, 36008030 |
 | The leases expired in over 20 s of faults. The checker excuses that only after 16 s without a committed frame, but a brief leader can commit frames without renewing a lease | 36000525, 36001261, 36006606 |
 
-The last row is the documented cost of that rule. The first two pause a match that has only just begun.
+The first two pause a match that has only just begun.
 
 **A wrong guess.** Seed 34 was taken for a lasting hang, because the checker stops after 5 s. With a checker that excuses the wait, all ten seeds resume 16.5 to 21.3 s after the heal and pass every other check.
 
@@ -25,5 +25,9 @@ begun before the session did, so a relaunched app still needs its claim.
 
 **Tests.** `players_who_have_not_received_their_claims_do_not_delay_a_recovery` took 20.8 s before. `the_lease_of_a_first_session_that_lacks_its_claim_ends_before_a_release` and the model `release`
 guard the other side.
+
+**The last row.** In seed 52001908, one of 3,000, a leader ran for 270 ms with a backlog of large frames. Only the messages that ended the backlog renewed a lease, and a player who had a gap could not use them.
+The first guess, that the client had forgotten when it sent the named datagram, was built and changed nothing. Any entry of the new leader now suffices, since all earlier releases precede it.
+`players_who_are_still_catching_up_with_a_new_leader_have_leases` failed before.
 
 **Cost.** None.

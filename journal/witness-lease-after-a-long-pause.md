@@ -11,7 +11,7 @@ apart, because one can come from a deposed leader. The recovery waited for the d
 | The client dates the replica's last leaderless message | Built, and the test still failed: a paused follower sends no timing, so the only bound was the handshake |
 | **The leader names a datagram that it received before its takeover** | Chosen |
 
-**Fix.** A leader waits 20 s from its takeover before it releases anything, and so does each successor. Once it has committed an entry of its own, three messages without a backlog
+**Fix.** A leader waits 20 s from its takeover before it releases anything, and so does each successor. Once it has committed an entry of its own, three messages with such entries
 carry that upstream sequence, and the lease runs from when the client sent it.
 
 **Tests.** The seed, and `players_are_current_witnesses_as_soon_as_a_long_pause_ends`, which failed without the fix.

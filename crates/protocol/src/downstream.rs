@@ -177,7 +177,7 @@ pub struct Downstream<'a> {
     /// The tag of the [`Receipt`](crate::Receipt) for the prefix that ends with `entries`.
     pub receipt_tag: Option<u32>,
     /// The low 16 bits of an upstream sequence that this leader received before it took over. It has since committed an
-    /// entry of its own, and `entries` has no backlog.
+    /// entry of its own, and `entries` ends with such a one.
     pub takeover_sequence: Option<u16>,
     /// An encoded [`Transfer`](crate::Transfer). If there is one, the other fields have no meaning.
     pub transfer: &'a [u8],

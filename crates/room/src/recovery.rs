@@ -143,6 +143,8 @@ pub(crate) struct Recovery {
     silence_deadline: Option<(u64, u64)>,
     /// Whether the latest history check lacked a report, and so waited for the reconnect window.
     pub is_seat_awaited: bool,
+    /// Whether it then waited only for other servers. That has no limit, so it counts toward the clients' timeouts.
+    is_cluster_awaited: bool,
     promise_times: PromiseTimes,
     /// The same for history checks alone. Only those ask the players at every replica.
     check_times: PromiseTimes,
@@ -179,7 +181,8 @@ impl Recovery {
         let age_us = self.promise_age.filter(|(age_epoch, _)| *age_epoch == epoch).map_or(0, |(_, age_us)| age_us);
         // A client's clock may be slower by as much as the margin of its lease allows.
         let promise_age_ms = ((age_us - age_us / 20) / 1000) as u32;
-        Some(ReportRequest { epoch, is_history_check: replica.get_history_check().is_some(), promise_age_ms })
+        let is_history_check = replica.get_history_check().is_some() && !self.is_cluster_awaited;
+        Some(ReportRequest { epoch, is_history_check, promise_age_ms })
     }
 
     /// Sends the coordinator of another replica's history check the receipts that have shown this replica's log to be short.
@@ -318,8 +321,10 @@ impl Recovery {
                 // All three disks may be old, and a session that they do not name may still be connecting.
                 false => deadline_us.min(start_us + HISTORY_CHECK_TIMEOUT_US),
             };
-            let deadline_us =
-                if is_end_final { deadline_us } else { deadline_us.max(self.update_cluster_deadline(now_us, host)) };
+            let cluster_deadline_us =
+                if verdicts.contains(&Verdict::Silent) { self.update_cluster_deadline(now_us, host) } else { 0 };
+            self.is_cluster_awaited = (deadline_us..cluster_deadline_us).contains(&now_us);
+            let deadline_us = deadline_us.max(cluster_deadline_us);
             if now_us >= deadline_us || verdicts.contains(&Verdict::VerifiedMismatch) {
                 finish_history_check(now_us, check, &verdicts, replica, host);
                 return None;

@@ -104,7 +104,7 @@ impl Session {
         });
         if has_grown {
             self.input_repeats.handle_progress(now_us, self.settings.get_round_us());
-            if let Some(takeover_us) = takeover_us.filter(|_| self.log.get_backlog_count() == 0) {
+            if let Some(takeover_us) = takeover_us {
                 self.witness_lease.handle_takeover(takeover_us);
             }
         }

@@ -29,7 +29,7 @@ impl WitnessLease {
         }
     }
 
-    /// Takes in that the session has all committed entries of a current leader that took over after `takeover_us`.
+    /// Takes in that the session has a committed entry of a current leader that took over after `takeover_us`.
     /// Neither it nor a successor began to wait for an acknowledgement before then, so this needs no confirmation.
     pub fn handle_takeover(&mut self, takeover_us: u64) {
         self.confirmed_contact_us = self.confirmed_contact_us.max(takeover_us);

@@ -12,9 +12,12 @@ pub struct ProvenPrefix {
 }
 
 impl Replica {
-    /// Returns whether the log lacks `prefix`, and has not yet committed other entries up to its end.
+    /// Returns whether the log lacks `prefix`, and has not yet committed other entries up to its end. After a recovery from
+    /// restarts it returns false, because `prefix` may be of a history that the room has already left.
     pub fn lacks_prefix(&self, prefix: ProvenPrefix) -> bool {
-        prefix.length > self.commit_length && self.log.get_hash(prefix.length) != Some(prefix.chain_hash)
+        prefix.length > self.commit_length
+            && self.log.get_hash(prefix.length) != Some(prefix.chain_hash)
+            && self.get_restart_epoch(self.commit_length) == 0
     }
 
     /// Takes in that `prefix` is committed. A leader that lacks it steps down.

@@ -488,8 +488,7 @@ impl Connection {
             }
             cached_receipt.map(|(_, tag)| tag)
         });
-        let is_caught_up = selection.is_some_and(|span| span.end == replica.get_commit_length());
-        status.takeover_sequence = self.take_takeover_sequence(status.role, is_caught_up, replica);
+        status.takeover_sequence = self.take_takeover_sequence(status.role, selection.map(|span| span.end), replica);
         status.timing = schedule.filter(|_| self.is_timing_due(now_us)).map(|schedule| Timing {
             echoed_sequence: self.channel.get_highest_received_sequence() as u16,
             schedule_id: schedule.id,
@@ -513,12 +512,15 @@ impl Connection {
 
     /// Returns [`Downstream::takeover_sequence`] for the next message, with which a player renews its witness lease.
     #[inline]
-    fn take_takeover_sequence(&mut self, role: ReplicaRole, is_caught_up: bool, replica: &Replica) -> Option<u16> {
+    fn take_takeover_sequence(&mut self, role: ReplicaRole, span_end: Option<u32>, replica: &Replica) -> Option<u16> {
         if role == ReplicaRole::Leaderless && !self.is_spectator() {
             self.cold.takeover_sequence = self.channel.get_highest_received_sequence() as u16;
             self.takeover_report_count = LOSS_REPORT_COUNT;
         }
-        let is_due = self.takeover_report_count > 0 && is_caught_up && replica.is_current_leader();
+        // A player with one of this leader's entries has all that its predecessors released.
+        let is_own_entry = |length| replica.get_log().get_ballot(length) == replica.get_ballot();
+        let is_due =
+            self.takeover_report_count > 0 && replica.is_current_leader() && span_end.is_some_and(is_own_entry);
         self.takeover_report_count -= u8::from(is_due);
         is_due.then_some(self.cold.takeover_sequence)
     }

@@ -2,16 +2,22 @@
 
 use super::*;
 
-#[test]
-fn former_members_with_old_disks_wait_for_the_rest_of_their_cluster() {
+fn has_replica(simulation: &Simulation, server: usize) -> bool {
+    simulation.servers[server].threads.iter().any(|thread| thread.node.get_rooms().next().is_some())
+}
+
+/// Returns six servers, the three of their only room, and the others.
+fn start_room_on_half_of_the_servers() -> (Simulation, Vec<usize>, Vec<usize>) {
     let mut simulation = start_cluster(6, 1, &format!("{SMALL_ROOM}, match_length_s = 100, start_at_warmup = true"));
     simulation.run_for_s(8);
-    let has_replica = |simulation: &Simulation, server: usize| {
-        simulation.servers[server].threads.iter().any(|thread| thread.node.get_rooms().next().is_some())
-    };
-    let (former_servers, current_servers): (Vec<_>, Vec<_>) =
-        (0..6).partition(|server| has_replica(&simulation, *server));
-    assert_eq!(former_servers.len(), 3);
+    let (room_servers, other_servers): (Vec<_>, _) = (0..6).partition(|server| has_replica(&simulation, *server));
+    assert_eq!(room_servers.len(), 3);
+    (simulation, room_servers, other_servers)
+}
+
+#[test]
+fn former_members_with_old_disks_wait_for_the_rest_of_their_cluster() {
+    let (mut simulation, former_servers, current_servers) = start_room_on_half_of_the_servers();
     for &server in &former_servers {
         simulation.execute_action(server, ServerAction::SnapshotDisk { snapshot_id: 0 });
     }
@@ -35,4 +41,19 @@ fn former_members_with_old_disks_wait_for_the_rest_of_their_cluster() {
     assert!(
         simulation.poll_until(10, |simulation| !former_servers.iter().any(|server| has_replica(simulation, *server)))
     );
+}
+
+#[test]
+fn a_room_whose_players_are_all_connected_recovers_without_the_rest_of_its_cluster() {
+    for are_clients_connected in [true, false] {
+        let (mut simulation, room_servers, _) = start_room_on_half_of_the_servers();
+        (0..6).for_each(|server| simulation.execute_action(server, ServerAction::PowerOff));
+        (!are_clients_connected).then(|| lobbies::disconnect_clients(&mut simulation, 6));
+        room_servers.iter().for_each(|server| simulation.start_server(*server, DiskState::Intact));
+        simulation.run_for_s(if are_clients_connected { 2 } else { 25 });
+        assert_eq!(simulation.sum_metric(|metrics| metrics.led_room_count), usize::from(are_clients_connected));
+        let mut rooms =
+            simulation.servers.iter().flat_map(|server| &server.threads).flat_map(|thread| thread.node.get_rooms());
+        assert!(rooms.all(|(_, room)| !room.is_checking_history(u64::MAX)), "the pause extends the clients' timeouts");
+    }
 }

@@ -256,6 +256,19 @@ fn a_connected_second_device_objects_to_three_old_disks_that_its_predecessor_con
 }
 
 #[test]
+fn a_receipt_that_comes_after_a_recovery_does_not_stop_the_roommates() {
+    let mut game = Match::new(SETTINGS.with_reconnect_window_ms(60_000));
+    game.world.players[1].set_link_up(false);
+    game.lose_entries(|game| game.world.run_for_ms(10_000));
+    game.world.players[1].set_link_up(true);
+    game.world.run_seat_wait();
+    game.world.run_for_ms(1000);
+    game.set_links_up(true);
+    game.world.measure_for_ms(3000);
+    assert!(game.world.players[1].stats.confirmed_frame_count > 170);
+}
+
+#[test]
 fn returning_clients_without_receipts_object_to_short_logs() {
     for (seat_count, is_disk_lost) in [(2, true), (3, false)] {
         let mut game = Match::new(SETTINGS.with_seat_count(seat_count));

@@ -224,6 +224,34 @@ fn late_players_who_lack_a_few_frames_complete_a_recovery_from_two_servers() {
 }
 
 #[test]
+fn players_who_are_still_catching_up_with_a_new_leader_have_leases() {
+    let settings = RoomSettings::new(2, 60, 128).with_frame_limit(100_000);
+    let mut world =
+        World::with_players(settings, SessionConfig { prediction_window_frames: 60, ..SessionConfig::default() });
+    world.players.iter_mut().for_each(|player| player.change_probability = 1.0);
+    world.run_for_ms(1500);
+    world.is_running = [false; 3];
+    world.run_for_ms(22_000);
+    (0..3).for_each(|node| world.restart_node(node));
+    world.is_running = [true; 3];
+    world.run_seat_wait();
+    world.is_disk_stalled = [true; 3];
+    world.run_for_ms(250);
+    world.players.iter_mut().for_each(|player| player.downlink.kbps = Some(20));
+    world.is_disk_stalled = [false; 3];
+    world.measure_for_ms(500);
+    assert!(world.players[1].stats.confirmed_frame_count > 0, "the new leader has sent no frame");
+    world.is_running = [false; 3];
+    world.players.iter_mut().for_each(|player| player.downlink.kbps = None);
+    world.run_for_ms(1500);
+    (0..3).for_each(|node| world.restart_node(node));
+    world.is_running = [true; 3];
+    world.run_for_ms(3000);
+    world.measure_for_ms(1000);
+    assert!(world.players[1].stats.confirmed_frame_count > 50, "the recovery waited for connected players");
+}
+
+#[test]
 fn a_long_request_for_witnesses_does_not_revive_a_lease_that_a_release_has_outlasted() {
     for is_clock_jump in [false, true] {
         let mut game = Match::new(SETTINGS);
