@@ -6,12 +6,16 @@
 
 use framelog_protocol::{LossRunEstimator, MAX_LOSS_RUN_LENGTH, RepeatCredit};
 
+use crate::input_losses::InputLosses;
+
 /// Unconfirmed inputs that take at most this many bytes are all repeated.
 pub(crate) const MAX_FULL_REPEAT_BYTES: usize = 64;
 const EXTRA_REPEAT_COUNT: usize = 2;
 const ROUND_CAPACITY: usize = MAX_LOSS_RUN_LENGTH as usize + EXTRA_REPEAT_COUNT + 1;
 /// A replica buffers a limited number of frames, so of a longer queue it may discard inputs that arrived.
 const MAX_BUFFERED_FRAME_COUNT: u32 = 32;
+/// A narrow uplink repairs reported losses, and repeats all inputs only for a frame that is overdue by this much.
+const NARROW_FULL_REPEAT_DELAY_US: u64 = 200_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct RoundSize {
@@ -35,6 +39,8 @@ pub(crate) struct InputRepeats {
     next_sample_us: u64,
     loss: LossRunEstimator,
     credit: RepeatCredit,
+    /// It is kept only while the uplink is narrow.
+    pub losses: InputLosses,
 }
 
 impl InputRepeats {
@@ -49,7 +55,11 @@ impl InputRepeats {
 
     /// Returns whether the uplink has the bandwidth for a round with all its repeats, and for a copy of it.
     pub fn can_afford_copy(&self) -> bool {
-        self.credit.can_afford(1, 2 * self.get_repeat_count() as u32 + 1)
+        !self.is_uplink_narrow() && self.credit.can_afford(1, 2 * self.get_repeat_count() as u32 + 1)
+    }
+
+    pub fn is_uplink_narrow(&self) -> bool {
+        self.credit.is_link_narrow() || self.credit.is_delayed_by_repeats()
     }
 
     /// Notes that new entries have arrived, in a room with the frame period `tick_us`.
@@ -59,7 +69,7 @@ impl InputRepeats {
 
     /// Repeats all inputs sent so far until they are confirmed.
     pub fn start_repair(&mut self) {
-        self.repair_end_frame = self.round_end_frames[0];
+        (self.repair_end_frame, self.losses) = (self.round_end_frames[0], InputLosses::default());
     }
 
     /// Takes in the primary's report on the datagram sent at `sent_us`, with its `Downstream::upstream_loss_mask`.
@@ -67,7 +77,7 @@ impl InputRepeats {
     pub fn handle_report(&mut self, now_us: u64, sent_us: u64, downlink_delay_us: u64, loss_mask: u16) {
         let masks = std::iter::successors(Some(loss_mask), |mask| Some(mask & mask << 1));
         let run_length = masks.take_while(|mask| *mask != 0).count();
-        if run_length > self.get_repeat_count() {
+        if run_length > self.get_repeat_count() && !self.is_uplink_narrow() {
             self.start_repair();
         }
         // Several reports show the same loss, so only the newest datagram of each is a sample of its frequency.
@@ -94,7 +104,8 @@ impl InputRepeats {
     /// Returns whether this round also repeats the older frames from `oldest_frame` on. `is_small` returns whether they
     /// all fit `MAX_FULL_REPEAT_BYTES`.
     pub fn is_full_repeat_due(&self, now_us: u64, oldest_frame: u32, is_small: impl FnOnce() -> bool) -> bool {
-        let is_overdue_and_affordable = now_us >= self.progress_deadline_us
+        let delay_us = if self.is_uplink_narrow() { NARROW_FULL_REPEAT_DELAY_US } else { 0 };
+        let is_overdue_and_affordable = now_us >= self.progress_deadline_us + delay_us
             && (!self.credit.is_limited()
                 || self.credit.can_afford(0, self.get_unsent_frame().saturating_sub(oldest_frame)));
         self.credit.is_available() && (oldest_frame < self.repair_end_frame || is_overdue_and_affordable || is_small())

@@ -17,6 +17,7 @@ mod estimators;
 mod event;
 mod held_spans;
 mod input_delay;
+mod input_losses;
 mod input_repeats;
 mod inputs;
 mod link;

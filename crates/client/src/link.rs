@@ -115,6 +115,10 @@ impl Link {
         self.channel.as_deref().into_iter().for_each(framelog_protocol::prefetch);
     }
 
+    pub fn get_sent_sequence(&self) -> Option<u16> {
+        self.channel.as_ref().map(|open| open.sent_sequence as u16)
+    }
+
     pub fn is_open(&self) -> bool {
         self.channel.is_some()
     }

@@ -161,7 +161,19 @@ impl RepeatCredit {
     /// Returns whether the latest round trip was delayed, or the allowance was reduced recently.
     #[inline]
     pub fn is_limited(&self) -> bool {
-        self.delayed_sample_count > 0 || self.clean_sample_count < RECOVERY_SAMPLE_COUNT
+        self.delayed_sample_count > 0 || self.is_link_narrow()
+    }
+
+    /// Returns whether the allowance was reduced recently.
+    #[inline]
+    pub fn is_link_narrow(&self) -> bool {
+        self.clean_sample_count < RECOVERY_SAMPLE_COUNT
+    }
+
+    /// Returns whether the latest round trip was delayed, probably by large repeats.
+    #[inline]
+    pub fn is_delayed_by_repeats(&self) -> bool {
+        self.delayed_sample_count > 0 && self.is_delayed_by_repeats
     }
 
     /// Returns whether the latest round trip showed a queue.

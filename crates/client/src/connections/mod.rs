@@ -73,6 +73,7 @@ pub(crate) struct Round {
     pub has_backlog: bool,
     /// The uplink has the bandwidth for a copy to the successor.
     pub can_afford_copy: bool,
+    pub has_narrow_uplink: bool,
     pub has_narrow_downlink: bool,
     pub has_downlink_queue: bool,
     /// The round is not part of the regular cadence; only replicas that wait for a reply get it.
@@ -413,7 +414,7 @@ impl Connections {
             }
             let is_padded = is_interrupted
                 || (!is_full && (self.is_spectator || link.is_unconfirmed()))
-                || (is_primary_silent && (is_primary || unreached_us >= HEDGE_TO_ALL_US))
+                || (is_primary_silent && ((is_primary && !round.has_narrow_uplink) || unreached_us >= HEDGE_TO_ALL_US))
                 || link.path_challenge.is_some();
             // The replica may have lost entries without knowing it. The receipt mostly replaces padding.
             if let Some(Receipt { length, hash, tag }) =

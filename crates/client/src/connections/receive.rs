@@ -130,6 +130,11 @@ impl Connections {
         }
     }
 
+    /// Returns the sequence by which the primary's reports name the latest datagram to it.
+    pub fn get_primary_sequence(&self) -> Option<u16> {
+        self.links[self.find_link(self.get_primary()?)?].get_sent_sequence()
+    }
+
     /// Returns what a slow game loop adds to the gap between answers, if one is lost. One long interval is a suspension.
     fn get_round_delay_us(&self) -> u64 {
         2 * self.round_intervals_us[0].min(self.round_intervals_us[1]).saturating_sub(PROBE_INTERVAL_US)

@@ -90,6 +90,7 @@ impl Session {
                 now_us >= self.last_round_us + MIN_STALL_US,
             );
             let downlink_delay_us = self.downlink_queue.handle_timing(now_us, &timing);
+            self.input_repeats.losses.handle_report(timing.echoed_sequence, message.upstream_loss_mask);
             self.input_repeats.handle_report(
                 now_us,
                 round_trip_start_us,
@@ -209,6 +210,7 @@ impl Session {
                 .is_some_and(|history| self.local_inputs.repeats_latest_input(history)),
             next_input_frame: self.local_inputs.get_next_frame(),
             has_backlog,
+            has_narrow_uplink: self.input_repeats.is_uplink_narrow(),
             has_narrow_downlink: self.downlink_queue.is_narrow(now_us),
             has_downlink_queue: self.downlink_queue.has_queue(now_us),
             can_afford_copy: self.input_repeats.can_afford_copy(),
@@ -349,6 +351,23 @@ impl Session {
             Some(frame) => frame.clamp(oldest_frame, recent_frame),
             None => recent_frame,
         };
+        let tracks_losses = repeats.is_uplink_narrow() && !round.is_reply_only && self.lifecycle == Lifecycle::Active;
+        repeats.losses.remove_frames_before(oldest_frame);
+        if let Some(frames) = repeats.losses.find_lost_frames(oldest_frame).filter(|_| tracks_losses) {
+            if frames.end >= start_frame {
+                start_frame = start_frame.min(frames.start);
+            } else {
+                writer.reset(frames.start);
+                let omitted_frame =
+                    frames.clone().find(|&frame| !writer.push(local_inputs.get_input(frame), max_bytes));
+                let inputs = writer.get_runs();
+                self.connections.send(round, &Upstream { inputs, ..base_message }, datagrams, observer);
+                message_bytes += RepeatCredit::DATAGRAM_OVERHEAD_BYTES + inputs.map_or(0, |runs| runs.bytes.len());
+                if let Some(sequence) = self.connections.get_primary_sequence() {
+                    repeats.losses.record_datagram(sequence, frames.start..omitted_frame.unwrap_or(frames.end));
+                }
+            }
+        }
         for _ in 0..MAX_MESSAGES_PER_ROUND {
             let omitted_frame = local_inputs.encode_runs(start_frame, max_bytes, writer);
             let inputs = writer.get_runs().filter(|_| self.lifecycle == Lifecycle::Active);
@@ -358,6 +377,9 @@ impl Session {
                 false => None,
             };
             self.connections.send(round, &Upstream { inputs, checksums, ..base_message }, datagrams, observer);
+            if tracks_losses && let Some(sequence) = self.connections.get_primary_sequence() {
+                repeats.losses.record_datagram(sequence, start_frame..omitted_frame.unwrap_or(round.next_input_frame));
+            }
             // The frame stays due if the round was not one that is copied.
             let is_copied =
                 standby_frame.take().is_some() && self.connections.find_standby_frame(round, &base_message).is_none();

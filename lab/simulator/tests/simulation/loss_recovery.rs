@@ -59,6 +59,17 @@ fn redundancy_does_not_congest_a_narrow_link() {
 }
 
 #[test]
+fn a_lossy_uplink_of_under_five_times_the_input_rate_freezes_few_frames() {
+    for seed in 1..=4 {
+        let mut scenario = vary_analog_inputs(64.0, 0.1, 60.0, 12);
+        (scenario.seed, scenario.duration_s) = (seed, 15.0);
+        scenario.profiles.get_mut("lossy").unwrap().uplink_kbps = Some(300.0.into());
+        let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+        assert_metric_at_most(&outcome, "freeze_share", 0.05);
+    }
+}
+
+#[test]
 #[should_panic(expected = "freeze_share")]
 fn known_issue_a_narrow_and_lossy_uplink_freezes_few_frames() {
     let mut scenario = vary_analog_inputs(64.0, 0.1, 60.0, 12);
