@@ -31,6 +31,8 @@ const ROUND_TRIP_RISE_DIVISOR: u64 = 5;
 const MIN_ROUND_TRIP_RISE_US: u64 = 200;
 /// A round trip that exceeds its minimum by more than this shows a queue.
 const MIN_QUEUE_DELAY_US: u64 = 30_000;
+/// Only repeated silences raise a suspicion timeout above this.
+const MAX_STEADY_TIMEOUT_US: u64 = 50_000;
 /// How long a link counts as unreliable after the latest sign of that.
 const UNRELIABLE_DURATION_US: u64 = 500_000;
 /// Rooms are told of an unreliable link this often, because an append that passes it makes a candidate a follower again.
@@ -179,8 +181,10 @@ impl FailureDetector {
     }
 
     /// Estimates the time from this node's crash to a successor's first commit: the timeout, a poll, a vote and an append.
+    /// The silences that have raised the timeout can delay the other steps too.
     pub fn estimate_failover_us(&self) -> u64 {
-        self.max_timeout_us + 3 * self.max_round_trip_us.unwrap_or(0)
+        let margin_us = self.max_timeout_us.saturating_sub(MAX_STEADY_TIMEOUT_US) / 2;
+        self.max_timeout_us + margin_us + 3 * self.max_round_trip_us.unwrap_or(0)
     }
 
     pub fn is_suspected(&self, member_id: MemberId) -> bool {
