@@ -24,5 +24,26 @@ second stream filled the link. A client whose narrow downlink has a queue now wa
 
 **Cost.** Such a client needs 350 ms, not 70, to start a relay.
 
-**Still open.** With 10% loss, an uplink of 1.6 times the stream's rate freezes 26% of frames: `known_issue_a_narrow_and_lossy_uplink_freezes_few_frames`.
-Lack of bandwidth is not the whole cause. At 2.4 times the rate 10% freeze, at 4.8 times 8%, and on a wide link none (simulated, one seed). A run of 55 s is no better, so it is not the start.
+## A narrow uplink with 10% loss
+
+**Cause.** A trace of each round's bytes showed waste. Every overdue frame repeated all unconfirmed inputs, also if the downlink had lost it. Each copy for the
+successor sent ten inputs to two servers, and left no credit for first repeats. Two lost downstream datagrams made the client pad its next one to a whole frame.
+
+**Fix.** Once its repeats have caused a queue, the client derives from the server's loss mask which inputs no datagram has delivered, and repairs only those. It sends no copies or
+duplicates, and pads only after 90 ms of silence.
+
+| Frozen %, four seeds (simulated); the stream takes 63 kbit/s | 100 kbit/s | 150 | 200 | 300 |
+|---|---|---|---|---|
+| Before | 27 to 33 | 7.6 to 8.7 | 6.7 to 13 | 5.5 to 10 |
+| **After** | 19 to 26 | 7.3 to 9.4 | 3.9 to 5.2 | 1.2 to 3.5 |
+| Also no allowance during a queue. Rejected: a longer route could stop the downlink's repairs | 16 to 18 | 6.4 to 9.4 | 3.3 to 5.2 | 1.4 to 3.0 |
+| An allowance fixed at one repeat, and no padding to a frame: a bound for 100 kbit/s | 8.9 to 11 | 4.6 to 5.6 | | |
+
+Sending each repair twice, and no full repeats before the first frame, gained nothing.
+
+**Cost.** Such a client's inputs reach a new leader a round trip later. `analog-sticks` froze 0.056% of frames, against 0.053% (one run each).
+
+**Test.** `a_lossy_uplink_of_under_five_times_the_input_rate_freezes_few_frames`.
+
+**Still open** up to about three times the stream's rate: `known_issue_a_narrow_and_lossy_uplink_freezes_few_frames`. The last row shows that knowing the capacity would not
+suffice. One repeat leaves 1% of the inputs to a repair, whose round trip freezes the whole room. A parity of several inputs might help, and needs another wire format.

@@ -93,9 +93,9 @@ The 17 failures at `7b24da7`:
 | No confirmation within 5 s | 6 | 36000525, 36001261, 36004123, 36005132, 36006606, 36008030 | Open. [No connected player has a lease](recovery-waits-for-connected-players.md), so the recovery waits 21 s. Each room then resumes |
 | A repeated key gets 503 beside a silent server | 1 | 36001778 | The other three had not caught up with the key's shard, so [they await the silent one](api-keys-wait-after-restart.md), here 21 s after the last restart. The key's room, which nobody had joined, had waited for its players until 0.5 s before the fault. The key gave 503 during that wait too |
 | Creation takes over 1 s beside a server with a small MTU | 1 | 36006438 | Open. The first coordinator started a room on its own server, and took about 0.7 s to commit it. The second found that room uncommitted, and waited for it |
-| None of 54 frames has a returned player's input | 1 | 36009856 | A false alarm, not corrected: the match had ended 3.5 s before its only player relaunched. With one server dead, the new session got the end 20 s after it was proposed, and the checker counted the frames that it received late as played after the return |
+| None of 54 frames has a returned player's input | 1 | 36009856 | [A false alarm](checker-expects-inputs-after-a-requested-end.md): the match had ended 3.5 s before its only player relaunched. With one server dead, the new session got the end 20 s after it was proposed, and the checker counted the frames that it received late as played after the return |
 | A spectator stalls for 4.2 s | 1 | 36009272 | All three players relaunched while one of three servers was dead, which leaves no witness to extend the [stable prefix](stable-prefix.md). The stall ended with that server's return |
-| A stall of 302 to 397 ms | 7 | 36003106, 36003215, 36003587, 36005953, 36006099, 36007588, 36009463 | Not traced |
+| A stall of 302 to 397 ms | 7 | 36003106, 36003215, 36003587, 36005953, 36006099, 36007588, 36009463 | 36007588: [a leader with flapping links](flapping-leader-links.md#a-leader-that-is-barely-reachable). 36003215 and 36009463: a server could not send to its clients, which takes them a timeout and a round trip to report. 36006099: a rebind with large frames at 1 Hz. The other three are not explained |
 
 These failures at `fdee6d5` are not diagnosed:
 
@@ -111,4 +111,4 @@ These failures at `fdee6d5` are not diagnosed:
 Seeds 21,000,000 to 21,031,000 at `418ba44` had no lost, changed or conflicting frame. 193 had [a needless `has_gap`](feed-gap-after-clock-step.md), 19 a stall over the limit, and 11 a room that did not resume within 5 s.
 
 Of the seeds 36,010,000 to 36,016,000 at `7b24da7`, 16 failed, none with a lost or changed frame: eight stalls, six rooms that did not resume within 5 s, one unanswered join (36014508) and one waiting spectator (36012310).
-Only the last was traced. Its room ended during a move, which completed 17 s later, just before the run's end. Before that its leadership rotated every 750 ms, which is not explained.
+The join met a recovery's 21 s wait for players. The spectator's room ended during a move, which completed 17 s later, just before the run's end. Before that [its leadership rotated](cut-off-reports-rotate-leadership.md) every 750 ms.

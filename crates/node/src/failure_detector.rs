@@ -348,6 +348,14 @@ mod tests {
     }
 
     #[test]
+    fn the_failover_estimate_has_a_margin_after_repeated_silences() {
+        for (max_timeout_us, expected_us) in [(30_000, 30_000), (50_000, 50_000), (120_000, 155_000)] {
+            let detector = FailureDetector { max_timeout_us, ..FailureDetector::default() };
+            assert_eq!(detector.estimate_failover_us(), expected_us);
+        }
+    }
+
+    #[test]
     fn a_peer_stays_monitored_through_a_local_stall() {
         let (mut detector, member) = (FailureDetector::default(), create_member(1, "a"));
         detector.monitor(0, &member);

@@ -179,3 +179,18 @@ fn a_replica_that_moves_back_to_a_former_member_causes_a_takeover() {
     scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = Distribution::Uniform { min: 1.0, max: 200.0 };
     assert_metric_at_most(&simulate_scenario(&scenario), "spectator_stall_max_ms", 300.0);
 }
+
+#[track_caller]
+fn assert_only_stall_limit(scenario: &Scenario) {
+    let outcome = run_scenario(scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    assert_metric_at_most(&outcome, "stall_max_ms", 300.0);
+}
+
+#[test]
+#[should_panic(expected = "stall_max_ms exceeds 300")]
+fn known_issue_distant_clients_of_a_server_that_cannot_send_to_them_meet_the_stall_limit() {
+    let mut scenario = create_distant_scenario(&[&format!("{CLIENT_PARTITION}, direction = 'outbound'")]);
+    scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 250.0.into();
+    assert_only_stall_limit(&scenario);
+}
