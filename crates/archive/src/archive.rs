@@ -322,7 +322,9 @@ impl Archive {
         let context = &mut Context { now_us, local_id: self.local_id, host, membership, store: &mut self.store };
         let transfer_id = message.transfer_id;
         match message.body {
-            Body::Chunk { .. } if self.tracker.is_draining() || context.store.is_failing() => {
+            Body::Chunk { .. }
+                if self.tracker.is_draining() || context.store.is_failing() || context.store.is_full() =>
+            {
                 context.send_message(sender, transfer_id, Body::Refusal);
             }
             Body::Offer(offer) => {
@@ -356,12 +358,13 @@ impl Archive {
         let stored = offer.select_rooms(|_, room_id| context.store.is_verified(room_id, min_verified_ms));
         let missing = offer.select_rooms(|index, room_id| {
             let is_held = context.store.get_intact_record(room_id).is_some() || self.write_queue.is_scheduled(room_id);
-            (offer.stored.contains(index) || offer.logged.contains(index)) && !is_held
+            (offer.stored.contains(index) || offer.logged.contains(index)) && !is_held && !context.store.is_full()
         });
         let is_new = |room_id| self.tracker.get_holders(room_id).is_none();
         let lacks_capacity = (offer.is_fourth_copy && !context.host.has_spare_capacity())
             || self.downloads.exceeds_budget(offer, self.local_id);
-        if lacks_capacity && offer.iter_rooms(missing).any(is_new) {
+        // A full disk refuses the missing records once they are offered without the stored ones.
+        if context.store.is_full() && stored.is_empty() || lacks_capacity && offer.iter_rooms(missing).any(is_new) {
             return context.send_message(&sender, transfer_id, Body::Refusal);
         }
         let requested = self.downloads.accept_offer(context, &sender, transfer_id, received.offer, missing);

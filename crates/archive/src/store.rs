@@ -64,7 +64,9 @@ pub(crate) struct Store {
     /// It is `None` only inside [`Self::advance`].
     maintenance: Option<Maintenance>,
     maintenance_start_ms: i64,
+    /// The latest write error other than a lack of space, and the latest lack of space.
     error_ms: Option<i64>,
+    full_ms: Option<i64>,
     error_total: u64,
 }
 
@@ -92,6 +94,7 @@ impl Store {
             maintenance: Some(Maintenance::Idle(files.clock_file)),
             maintenance_start_ms: files.clock_ms,
             error_ms: None,
+            full_ms: None,
             error_total: 0,
         };
         files.records.into_iter().for_each(|record| store.insert_record(record, None));
@@ -161,6 +164,11 @@ impl Store {
     /// Returns whether the disk has just failed or hangs, so that its copies must not be acknowledged.
     pub fn is_failing(&self) -> bool {
         self.error_ms.is_some_and(|error_ms| self.clock_ms < error_ms + FAILURE_DURATION_MS) || self.is_hung()
+    }
+
+    /// Returns whether a write has just failed for lack of space, which casts no doubt on the stored copies.
+    pub fn is_full(&self) -> bool {
+        self.full_ms.is_some_and(|full_ms| self.clock_ms < full_ms + FAILURE_DURATION_MS)
     }
 
     pub fn is_hung(&self) -> bool {
@@ -295,7 +303,8 @@ impl Store {
     fn record_error(&mut self, error: &io::Error) {
         tracing::warn!(directory = %self.directory.display(), %error, "cannot write to the archive");
         self.error_total += 1;
-        self.error_ms = Some(self.clock_ms);
+        let time_ms = if framelog_fs::is_disk_full(error) { &mut self.full_ms } else { &mut self.error_ms };
+        *time_ms = Some(self.clock_ms);
     }
 
     fn rotate_packs(&mut self) {

@@ -154,3 +154,19 @@ fn replacing_servers_with_full_disks_in_turn_keeps_their_unwritten_records() {
         network.assert_served(index_offset, &room_ids);
     }
 }
+
+#[test]
+fn servers_with_full_disks_acknowledge_their_stored_records_after_a_restart() {
+    let mut network = Network::new(3, 33);
+    network.end_rooms(10, 1000);
+    network.run_for_ms(2000);
+    for index in 0..3 {
+        network.start_node(index);
+        network.nodes[index].disk.set_capacity_bytes(0);
+    }
+    network.end_rooms(10, 1000);
+    network.loss_probability = 1.0;
+    network.run_for_ms(1000);
+    network.loss_probability = 0.0;
+    network.wait_until(10_000, |network| (0..3).all(|index| network.is_restored(index)));
+}
