@@ -8,12 +8,12 @@ A first reading had dismissed the reports, because the spectator does stay that 
 | Option | Verdict |
 |---|---|
 | Each replica delays frames from its own commit | Rejected. One that has lagged or is new would stall its spectators for up to the whole delay |
-| The same, unless the spectator already has later frames | Rejected. A spectator could claim that |
+| The same, unless the spectator already has later frames | Rejected at first, because a spectator could claim that |
 | Mark the burst in the log | Needs a new entry, which released servers and clients cannot decode |
 | **The leader reports its late commits** | Chosen |
 
 **Fix.** A leader whose commit is 100 ms late reports the frame and its age. Each replica then lets a spectator approach that frame at the tick rate, and reach it a whole delay after its commit. The burst follows, so no stall is added.
-The reports are repeated once a second in a room with a delayed spectator. A deposed leader forgets its own, because it commits late what its successor has committed in time.
+The reports are repeated once a second in a room with a delayed spectator. A deposed leader [forgets its last one](results-spectator-early-then-stalls.md), because it commits late what its successor has committed in time.
 
 **Test.** `frames_that_are_confirmed_at_once_after_a_pause_keep_their_delay` fails without the fix. In 72 cases of six faults at 2 to 60 Hz on virtual time, frames were up to 1,986 ms early, and now up to 16 ms.
 

@@ -386,10 +386,13 @@ impl Room {
         } else {
             self.committed.get_frame_commit_us().saturating_sub(old_commit_us)
         };
-        if commit_gap_us > MIN_LATENESS_US && self.replica.is_leader() {
+        if commit_gap_us > MIN_LATENESS_US {
             self.report_late_frame(now_us, old_frame_count, commit_gap_us, host);
         }
         if changes != LogChanges::default() || self.leadership.is_outdated(&self.replica) {
+            if !self.replica.is_leader() && self.replica.get_leader().is_some() {
+                self.committed.ages.late_frames.resolve_local_frame(old_length);
+            }
             self.handle_changes(now_us, changes, host);
             self.restore_carried_waits();
             if !self.leadership.is_leaderless() {

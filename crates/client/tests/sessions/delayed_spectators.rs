@@ -209,3 +209,45 @@ fn frames_that_are_confirmed_at_once_after_a_pause_keep_their_delay() {
         assert!(min_delay_ms >= 2900 && last_delay_ms < 3100, "delays are {min_delay_ms} and {last_delay_ms} ms");
     }
 }
+
+#[test]
+fn late_frames_keep_their_delay_at_a_leader_that_ends_the_match_or_hands_it_over() {
+    for has_transfer in [false, true] {
+        let mut world = World::with_players(SETTINGS.with_tick_hz(10).with_frame_limit(130), SessionConfig::default());
+        world.run_for_ms(300);
+        let (index, leader, mut times_us) = (add_spectator(&mut world, 8000), world.get_leader(), Default::default());
+        world.players[index].uplink.is_blocked = [0, 1, 2].map(|node_index| node_index != leader);
+        world.run_for_ms(9000);
+        world.is_disk_stalled = [true; 3];
+        record_receipt_times(&mut world, 1500, &mut times_us);
+        let first_frame = times_us[0].len();
+        world.is_disk_stalled = [false; 3];
+        record_receipt_times(&mut world, 1000, &mut times_us);
+        // The leadership follows the players.
+        world.players[..index].iter_mut().for_each(|player| player.uplink.is_blocked[leader] = has_transfer);
+        record_receipt_times(&mut world, 8000, &mut times_us);
+        let delay_ms = (times_us[1][first_frame] - times_us[0][first_frame]) / 1000;
+        assert!(delay_ms >= 7900, "the delay is {delay_ms} ms, and has_transfer is {has_transfer}");
+    }
+}
+
+#[test]
+fn follower_that_misses_the_report_of_late_frames_keeps_their_delay() {
+    let mut world = World::with_players(SETTINGS.with_tick_hz(10), SessionConfig::default());
+    world.run_for_ms(300);
+    let (index, follower, mut times_us) =
+        (add_spectator(&mut world, 4000), (world.get_leader() + 1) % 3, Default::default());
+    world.players[index].uplink.is_blocked = [0, 1, 2].map(|node_index| node_index != follower);
+    world.run_for_ms(6000);
+    world.is_disk_stalled = [true; 3];
+    record_receipt_times(&mut world, 1000, &mut times_us);
+    let first_frame = times_us[0].len();
+    (world.is_disk_stalled, world.has_peer_link[follower]) = ([false; 3], false);
+    record_receipt_times(&mut world, 30, &mut times_us);
+    world.has_peer_link[follower] = true;
+    record_receipt_times(&mut world, 300, &mut times_us);
+    world.measure_for_ms(0);
+    record_receipt_times(&mut world, 5000, &mut times_us);
+    assert_even_playback(&world);
+    assert!(times_us[1][first_frame] - times_us[0][first_frame] >= 3_900_000);
+}

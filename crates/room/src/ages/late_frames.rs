@@ -13,6 +13,8 @@ use crate::message::RoomMessage;
 pub(crate) const MIN_LATENESS_US: u64 = 100_000;
 /// Beyond this count the oldest frame is forgotten.
 const MAX_FRAME_COUNT: usize = 8;
+/// Exceeds the interval at which the leader repeats its reports.
+const REPORT_TIMEOUT_US: i64 = 1_300_000;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LateFrame {
@@ -33,35 +35,76 @@ impl LateFrame {
     }
 }
 
-/// No element has both a higher frame and a later origin than another.
 #[derive(Debug, Default)]
-pub(crate) struct LateFrames(Vec<LateFrame>);
+pub(crate) struct LateFrames {
+    /// No element has both a higher frame and a later origin than another.
+    frames: Vec<LateFrame>,
+    /// The newest frame that this replica has committed late as the leader, and the length of its log then.
+    local_frame: Option<(u32, u32)>,
+    /// The frame that this replica has committed late as a follower. It counts until a lost report would have been repeated.
+    unreported_frame: Option<LateFrame>,
+}
 
 impl LateFrames {
+    pub fn insert_local_frame(&mut self, new: LateFrame, log_length: u32, settings: &RoomSettings) {
+        self.local_frame = Some((new.frame, log_length));
+        self.insert_frame(new, settings);
+    }
+
+    pub fn insert_unreported_frame(&mut self, new: LateFrame, settings: &RoomSettings) {
+        let known = self.find_unreported_frame(new.commit_us);
+        self.unreported_frame =
+            known.into_iter().chain([new]).max_by_key(|late_frame| late_frame.get_origin_us(settings));
+    }
+
+    /// Ends a leadership that has committed `committed_length` entries. A leader that wakes from a stop commits frames late
+    /// that its successor has committed in time. It commits no newer entry, and so forgets that frame.
+    pub fn resolve_local_frame(&mut self, committed_length: u32) {
+        if let Some((frame, _)) = self.local_frame.take().filter(|(_, log_length)| committed_length <= *log_length) {
+            self.frames.retain(|known| known.frame != frame);
+        }
+    }
+
     /// A report dates a frame too late by its own delay, so those of one frame merge by their minimum.
     pub fn insert_frame(&mut self, mut new: LateFrame, settings: &RoomSettings) {
-        for known in self.0.extract_if(.., |known| known.frame == new.frame) {
+        for known in self.frames.extract_if(.., |known| known.frame == new.frame) {
             new.commit_us = new.commit_us.min(known.commit_us);
         }
         let covers = |later: &LateFrame, earlier: &LateFrame| {
             later.frame > earlier.frame && later.get_origin_us(settings) >= earlier.get_origin_us(settings)
         };
-        self.0.retain(|known| !covers(&new, known));
-        if !self.0.iter().any(|known| covers(known, &new)) {
-            self.0.insert(self.0.partition_point(|known| known.frame < new.frame), new);
-            self.0.drain(..self.0.len().saturating_sub(MAX_FRAME_COUNT));
+        self.frames.retain(|known| !covers(&new, known));
+        if !self.frames.iter().any(|known| covers(known, &new)) {
+            self.frames.insert(self.frames.partition_point(|known| known.frame < new.frame), new);
+            self.frames.drain(..self.frames.len().saturating_sub(MAX_FRAME_COUNT));
         }
     }
 
-    pub fn send_reports(&self, now_us: u64, replica: &Replica, host: &mut impl Host) {
-        self.0.iter().for_each(|late_frame| late_frame.send_report(now_us, replica, host));
+    fn find_unreported_frame(&self, now_us: i64) -> Option<LateFrame> {
+        self.unreported_frame.filter(|late_frame| now_us < late_frame.commit_us + REPORT_TIMEOUT_US)
     }
 
-    /// Returns the frame count from which playback at the tick rate reaches no late frame within `delay_us` of its commit.
-    pub fn get_max_visible_frame_count(&self, now_us: u64, delay_us: u64, settings: &RoomSettings) -> u32 {
+    /// Has a new leader report the frame that its predecessor may not have.
+    pub fn adopt_unreported_frame(&mut self, now_us: u64, settings: &RoomSettings) {
+        self.find_unreported_frame(now_us as i64)
+            .into_iter()
+            .for_each(|late_frame| self.insert_frame(late_frame, settings));
+    }
+
+    /// Repeats the recent reports, and all if the leader `has_delayed_spectator`.
+    pub fn send_reports(&self, now_us: u64, has_delayed_spectator: bool, replica: &Replica, host: &mut impl Host) {
+        let is_due = |late_frame: &&LateFrame| {
+            has_delayed_spectator || (now_us as i64) < late_frame.commit_us + REPORT_TIMEOUT_US
+        };
+        self.frames.iter().filter(is_due).for_each(|late_frame| late_frame.send_report(now_us, replica, host));
+    }
+
+    /// For each late frame, returns the frame count from which playback at the tick rate reaches it `delay_us` after its commit.
+    pub fn iter_frame_limits(&self, now_us: u64, delay_us: u64, settings: &RoomSettings) -> impl Iterator<Item = u32> {
         let visible_us = now_us as i64 - delay_us as i64;
-        let withheld_frames = self.0.iter().filter(|late_frame| visible_us < late_frame.commit_us);
-        let origin_us = withheld_frames.map(|late_frame| late_frame.get_origin_us(settings)).max();
-        origin_us.map_or(u32::MAX, |origin_us| settings.count_frames((visible_us - origin_us).max(0) as u64))
+        let unreported = self.find_unreported_frame(now_us as i64);
+        (self.frames.iter().copied().chain(unreported)).filter(move |late_frame| visible_us < late_frame.commit_us).map(
+            move |late_frame| settings.count_frames((visible_us - late_frame.get_origin_us(settings)).max(0) as u64),
+        )
     }
 }

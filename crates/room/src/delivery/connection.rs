@@ -206,6 +206,10 @@ impl Connection {
         self.last_received_us
     }
 
+    pub fn get_acknowledged_length(&self) -> u32 {
+        self.window.get_acknowledged_length()
+    }
+
     pub fn find_round_trip_us(&self) -> Option<u64> {
         self.window.find_round_trip_us()
     }

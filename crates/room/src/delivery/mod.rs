@@ -378,8 +378,16 @@ impl Delivery {
         let (mut deadline_us, mut heard_us, mut offer) = (None, None, feed.build_offer());
         for connection in self.connections.get_spectators() {
             let Grant::Spectator { delay_ms } = connection.get_grant() else { continue };
-            let get_visible_length =
-                || spectators::get_visible_length(now_us, feed.committed, feed.replica.get_stable_length(), delay_ms);
+            let acknowledged_length = connection.get_acknowledged_length();
+            let get_visible_length = || {
+                spectators::get_visible_length(
+                    now_us,
+                    feed.committed,
+                    feed.replica.get_stable_length(),
+                    delay_ms,
+                    acknowledged_length,
+                )
+            };
             self.takeover.start_stream_if_due(now_us, connection, (feed.replica, feed.committed), get_visible_length);
             let next_round_us = connection.wants_entries(now_us).then_some(now_us + SPECTATOR_ROUND_US);
             let is_streaming = next_round_us.is_some()

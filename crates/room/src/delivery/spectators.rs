@@ -7,7 +7,16 @@
 use crate::ages::Milestone;
 use crate::committed::CommittedLog;
 
-pub(super) fn get_visible_length(now_us: u64, committed: &CommittedLog, stable_length: u32, delay_ms: u32) -> u32 {
+/// A spectator that is further beyond a late frame's limit has had a replica that lacked the report. It must not stall.
+const MAX_LEAD_US: u64 = 100_000;
+
+pub(super) fn get_visible_length(
+    now_us: u64,
+    committed: &CommittedLog,
+    stable_length: u32,
+    delay_ms: u32,
+    acknowledged_length: u32,
+) -> u32 {
     let Some(history) = committed.get_history() else { return 0 };
     let length = committed.get_deliverable_length();
     let released_length = stable_length.min(length);
@@ -19,11 +28,10 @@ pub(super) fn get_visible_length(now_us: u64, committed: &CommittedLog, stable_l
         return released_length;
     }
     let withheld_count = history.get_settings().count_frames(delay_us).saturating_add(length - released_length + 1);
-    let max_frame_count = committed.ages.late_frames.get_max_visible_frame_count(
-        now_us,
-        u64::from(delay_ms) * 1000,
-        history.get_settings(),
-    );
-    let frame_count = history.get_frame_count().saturating_sub(withheld_count).min(max_frame_count);
+    let lead_count = history.get_settings().count_frames(MAX_LEAD_US) + 1;
+    let frame_count =
+        (committed.ages.late_frames.iter_frame_limits(now_us, u64::from(delay_ms) * 1000, history.get_settings()))
+            .filter(|limit| acknowledged_length <= committed.find_frame_length(limit + lead_count))
+            .fold(history.get_frame_count().saturating_sub(withheld_count), u32::min);
     committed.find_frame_length(frame_count).min(released_length)
 }

@@ -115,8 +115,6 @@ impl Room {
         }
         if has_new_leadership || self.committed.has_ended() != matches!(self.role, Role::Ended(_)) {
             if self.role.is_leader() {
-                // A leader that wakes from a stop commits frames late that its successor has long committed.
-                self.committed.ages.late_frames = Default::default();
                 self.relay.start_handover(now_us, None);
             }
             self.role = self.create_role(now_us);
@@ -156,6 +154,7 @@ impl Room {
             return Role::default();
         }
         let Some(tail) = self.committed.decode_tail(self.replica.get_log()) else { return Role::default() };
+        self.committed.ages.late_frames.adopt_unreported_frame(now_us, tail.get_settings());
         let age_us = self.committed.ages.get_age_us(Milestone::Creation, now_us).unwrap_or(0);
         let mut sequencer = Sequencer::new(&mut self.split_role(now_us).1, tail, age_us);
         sequencer.inherit_agreed_frame_count(self.cold.agreed_frames.get_frame_count(&self.replica));
@@ -200,6 +199,7 @@ impl Room {
     #[cold]
     pub(super) fn start_transfer(&mut self, now_us: u64, target_id: MemberId, host: &mut impl Host) {
         self.relay.start_handover(now_us, Some(target_id));
+        self.committed.ages.late_frames.resolve_local_frame(u32::MAX);
         // If the target has fallen behind since, the node plans another transfer.
         _ = self.replica.transfer_leadership(now_us, Some(target_id), host);
         self.due_stages.insert(StageSet::ALL_WORK);
@@ -220,7 +220,7 @@ impl Room {
         }
     }
 
-    /// Has a leader record and report its frames from `first_frame` on if they are late. They were committed just now,
+    /// Records the frames from `first_frame` on if they are late, and has a leader report them. They were committed just now,
     /// `commit_gap_us` after the previous one.
     #[cold]
     pub(super) fn report_late_frame(
@@ -234,10 +234,18 @@ impl Room {
         let settings = *history.get_settings();
         let is_after_last_frame = history.has_all_frames() && first_frame == history.get_frame_count();
         if commit_gap_us > settings.get_frame_time_us(1) + MIN_LATENESS_US && !is_after_last_frame {
+            if !self.replica.is_leader() {
+                let late_frame = LateFrame { frame: first_frame, commit_us: now_us as i64 };
+                return self.committed.ages.late_frames.insert_unreported_frame(late_frame, &settings);
+            }
             // An earlier leader has committed any older frames.
             let min_frame = history.get_frame_count().saturating_sub(settings.count_frames(MAX_UNCOMMITTED_US) + 1);
             let late_frame = LateFrame { frame: first_frame.max(min_frame), commit_us: now_us as i64 };
-            self.committed.ages.late_frames.insert_frame(late_frame, &settings);
+            self.committed.ages.late_frames.insert_local_frame(
+                late_frame,
+                self.replica.get_log().get_length(),
+                &settings,
+            );
             late_frame.send_report(now_us, &self.replica, host);
         }
     }
@@ -270,9 +278,8 @@ impl Room {
             leader.sequencer.send_checksum_handover(&mut self.replica, host);
             self.timers.set(Timer::Progress, Some(next_us));
             self.report_handshake_allowances(host);
-            if self.cold.final_delivery.has_delayed_spectator() {
-                self.committed.ages.late_frames.send_reports(now_us, &self.replica, host);
-            }
+            let has_delayed_spectator = self.cold.final_delivery.has_delayed_spectator();
+            self.committed.ages.late_frames.send_reports(now_us, has_delayed_spectator, &self.replica, host);
         }
         if self.timers.is_due(Timer::ContactReport, now_us) {
             let next_us = self.presence.send_reports(now_us, &self.committed, &mut self.replica, host);
