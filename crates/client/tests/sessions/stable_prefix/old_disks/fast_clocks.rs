@@ -43,3 +43,17 @@ fn a_fast_coordinator_revives_no_lease_that_a_release_has_outlasted() {
     game.world.run_for_ms(5000);
     game.assert_paused();
 }
+
+#[test]
+fn a_step_of_the_followers_clock_withholds_no_result() {
+    let mut game = Match::new(SETTINGS);
+    game.set_links_up(false);
+    game.stop_lagging_node();
+    assert_eq!(end_room(&mut game.world), None);
+    // One hour is negative in the 32 bits of a heartbeat's clock.
+    game.world.clock_drift_percent[game.follower] = 3_600_000_000 * 100 / 250;
+    game.world.run_step(250);
+    game.world.clock_drift_percent[game.follower] = 0;
+    game.world.run_for_ms(21_000);
+    assert!(end_room(&mut game.world).is_some());
+}
