@@ -7,6 +7,7 @@ use crate::ages::{Ages, Milestone};
 use crate::closure_confirmation::{CLOSURE_CONFIRMATION, is_closure};
 use crate::end_confirmation::has_confirmation;
 use crate::frame_index::FrameIndex;
+use crate::recovery::VoterLease;
 use crate::release::ACKNOWLEDGEMENT_TIMEOUT_US;
 use crate::snapshot_index::SnapshotIndex;
 use crate::stable_history::StableHistory;
@@ -63,6 +64,7 @@ pub(crate) struct CommittedLog {
     /// The state before the end, from when the end is committed until it is stable.
     history_before_end: Option<Box<History>>,
     created_us: u64,
+    pub voter_lease: VoterLease,
     /// When this replica learned that the end is committed, if that preceded its confirmation.
     end_withheld_us: Option<u64>,
     /// The length that includes the newest entry for which [`is_reported_event`] holds.
@@ -111,6 +113,7 @@ impl CommittedLog {
             ending: None,
             history_before_end: None,
             created_us: now_us,
+            voter_lease: VoterLease::default(),
             end_withheld_us: None,
             event_length: 0,
             stable_history: None,
@@ -229,6 +232,7 @@ impl CommittedLog {
         self.created_us = now_us.min(self.created_us + stall_us);
         self.end_withheld_us = self.end_withheld_us.map(|withheld_us| now_us.min(withheld_us + stall_us));
         self.ages.discount_stall(now_us, stall_us);
+        self.voter_lease.handle_stall(now_us, stall_us);
         self.ending.iter_mut().for_each(|ending| ending.committed_us = now_us.min(ending.committed_us + stall_us));
     }
 

@@ -30,6 +30,7 @@ const HISTORY_CHECK_HEADER: [u8; 4] = [3, 0, 0, 90];
 const CHECK_DURATION_KIND: u8 = 91;
 const PROVEN_PREFIX_HEADER: [u8; 4] = [3, 0, 0, 92];
 const WITNESS_REQUEST_HEADER: [u8; 4] = [3, 0, 0, 93];
+const VOTER_LEASE_HEADER: [u8; 4] = [3, 0, 0, 94];
 
 /// The client's connection that a message came on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -147,6 +148,8 @@ pub(crate) enum RoomMessage<'a> {
     CheckDuration { duration_ms: u32 },
     /// Like `HistoryCheck`, in a recovery from two nodes. It starts like `Age`.
     WitnessRequest { epoch: u64, promise_age_ms: u32 },
+    /// The answer of a running voter that rules out a release before those promises. It starts like `Age`.
+    VoterLease { epoch: u64 },
     /// From a replica that has verified a receipt for a prefix which it lacks. It starts like `Age`.
     ProvenPrefix(ProvenPrefix),
     /// From a replica that may be unable to serve its clients of this kind.
@@ -228,6 +231,10 @@ impl<'a> RoomMessage<'a> {
                 writer.write_varint(epoch);
                 writer.write_varint(promise_age_ms);
             }
+            Self::VoterLease { epoch } => {
+                writer.write_bytes(&VOTER_LEASE_HEADER);
+                writer.write_varint(epoch);
+            }
             Self::ProvenPrefix(ProvenPrefix { length, chain_hash }) => {
                 writer.write_bytes(&PROVEN_PREFIX_HEADER);
                 writer.write_varint(length);
@@ -271,6 +278,9 @@ impl<'a> RoomMessage<'a> {
         }
         if let Some(mut reader) = bytes.strip_prefix(&WITNESS_REQUEST_HEADER).map(Reader::new) {
             return Ok(Self::WitnessRequest { epoch: reader.read_varint()?, promise_age_ms: reader.read_varint()? });
+        }
+        if let Some(body) = bytes.strip_prefix(&VOTER_LEASE_HEADER) {
+            return Ok(Self::VoterLease { epoch: Reader::new(body).read_varint()? });
         }
         let reader = &mut Reader::new(bytes);
         Ok(match reader.read_u8()? {

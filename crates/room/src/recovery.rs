@@ -7,6 +7,7 @@
 
 mod check_notices;
 mod promise_times;
+mod voter_lease;
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -18,6 +19,7 @@ use framelog_replication::{HistoryCheck, Log, Replica, WitnessOutcome, WitnessRe
 
 use self::check_notices::CheckNotices;
 use self::promise_times::PromiseTimes;
+pub(crate) use self::voter_lease::VoterLease;
 use crate::Host;
 use crate::committed::CommittedLog;
 use crate::end_confirmation::has_committed_end;
@@ -156,6 +158,8 @@ pub(crate) struct Recovery {
     start_us: Option<u64>,
     /// When checks ran before this node had heard of most of its cluster.
     isolation_us: Option<Range<u64>>,
+    /// The epoch of the latest request for which another node has reported its [`VoterLease`].
+    pub peer_lease_epoch: u64,
     pub check_notices: CheckNotices,
 }
 
@@ -297,13 +301,17 @@ impl Recovery {
             None => self.get_verdict(seats, epoch, history, log),
         };
         let verdicts: Vec<_> = groups.map(get_verdict).collect();
+        // A client without a lease would count a history check's wait after every power loss toward its timeout.
+        let promise_us = now_us - self.promise_age.map_or(0, |(_, age_us)| age_us);
+        let accepts_unknown_leases = replica.get_history_check().is_some()
+            || self.peer_lease_epoch == epoch
+            || committed.voter_lease.is_valid(promise_us, replica, committed, host);
         let reports = select_reports(log, history, |seats, session_id| {
             let is_match = |stored: &&HistoryReport| {
                 (stored.sender.seats, stored.sender.session_id, stored.epoch) == (seats, session_id, epoch)
             };
             let stored = self.history_reports.iter().find(is_match)?;
-            // A client without a lease would count a wait after every power loss toward its timeout.
-            let is_exempt = replica.get_history_check().is_some() && stored.lease_status == LeaseStatus::Unknown;
+            let is_exempt = accepts_unknown_leases && stored.lease_status == LeaseStatus::Unknown;
             let lease_status = if is_exempt { LeaseStatus::Current } else { stored.lease_status };
             Some(SessionReport { report: stored.report, lease_status })
         });

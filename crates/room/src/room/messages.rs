@@ -108,8 +108,13 @@ impl Room {
                 let request = ReportRequest { epoch, is_history_check: false, promise_age_ms };
                 self.cold.recovery.check_notices.handle_request(now_us, peer, request);
                 self.forward_missing_prefix(Some(peer), host);
+                let promise_us = now_us.saturating_sub(u64::from(promise_age_ms) * 1000);
+                if self.committed.voter_lease.is_valid(promise_us, &self.replica, &self.committed, host) {
+                    RoomMessage::VoterLease { epoch }.send(peer, host);
+                }
             }
             (RoomMessage::WitnessRequest { .. }, _) => {}
+            (RoomMessage::VoterLease { epoch }, _) => self.cold.recovery.peer_lease_epoch = epoch,
             (RoomMessage::ProvenPrefix(prefix), _) => self.require_prefix(now_us, prefix, host),
             (RoomMessage::TakeoverRequest(kind), _) => {
                 self.delivery.handle_takeover_request(now_us, kind, &mut self.timers)

@@ -5,6 +5,24 @@ use framelog_protocol::INITIAL_CHAIN_HASH;
 use super::*;
 
 #[test]
+fn a_running_voter_stands_in_for_clients_without_leases() {
+    for (stopped_node, restarted_node) in [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)] {
+        for lag_ms in [0, 500] {
+            let mut game = Match::new(SETTINGS);
+            game.remove_receipts_and_leases();
+            let world = &mut game.world;
+            world.has_peer_link[3 - stopped_node - restarted_node] = false;
+            world.run_for_ms(lag_ms);
+            (world.is_running[stopped_node], world.has_peer_link) = (false, [true; 3]);
+            world.restart_node(restarted_node);
+            world.measure_for_ms(3000);
+            let frame_count = world.players[0].stats.confirmed_frame_count;
+            assert!(frame_count > 60, "{frame_count} frames for {:?}", (stopped_node, restarted_node, lag_ms));
+        }
+    }
+}
+
+#[test]
 fn clients_without_leases_do_not_discard_a_released_result() {
     let mut game = Match::new(SETTINGS);
     game.remove_receipts_and_leases();
