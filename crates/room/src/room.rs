@@ -421,7 +421,10 @@ impl Room {
             committed: &self.committed,
             presence: &self.presence,
             schedule: self.schedule,
-            serves_players: !matches!(self.role, Role::Follower(_)) || self.relay.is_handing_over(now_us),
+            // A player's acknowledgement of a joint configuration lets its incoming half elect a leader.
+            serves_players: !matches!(self.role, Role::Follower(_))
+                || self.replica.get_awaited_receipt().is_some()
+                || self.relay.is_handing_over(now_us),
             serves_spectators: !self.role.is_leader() || self.is_taking_over(now_us),
             status_version: self.status_version,
             unavailable_s: self.leadership.get_unavailable_s(now_us),

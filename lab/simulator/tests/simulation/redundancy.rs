@@ -344,6 +344,19 @@ fn a_move_is_complete_although_all_players_go_offline_15_s_after_the_loss_of_a_z
     assert_eq!(get_metric(&simulate_scenario(&scenario), "confirmed_frames"), ROOM_COUNT as f64 * 36.0 * 20.0);
 }
 
+#[test]
+fn a_returning_player_completes_a_move_after_a_second_death() {
+    let faults_and_events = "{ at_s = 2, kind = 'power_loss', target = 'zone:2', expect = 'failover' },
+        { at_s = 8, kind = 'power_loss', target = 'zone:1', expect = 'pause' }]
+        client_events = [{ at_s = 1, kind = 'outage', select = 'seats:0', absence_s = 10 }";
+    let mut scenario = create_scenario(4, 20, faults_and_events);
+    (scenario.room_classes[0].players, scenario.room_classes[0].tick_hz) = (1.0.into(), 20.0.into());
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    // Rooms pause from the second death until their players return, for 3 s.
+    assert!(get_metric(&outcome, "confirmed_frames") >= ROOM_COUNT as f64 * 16.5 * 20.0, "{}", outcome.report);
+}
+
 fn assert_rooms_survive_outage_and_wipe(departure_s: u32) {
     let faults_and_events = "{ at_s = 1, kind = 'partition', target = 'zone:2', expect = 'failover', duration_s = 6 },
         { at_s = 6.9, kind = 'power_loss', target = 'zone:0', expect = 'pause', restart_after_s = 1, disk = 'empty' }]
