@@ -28,6 +28,20 @@ was gone. A room now skips the wait only while its leader hears every player. `a
 
 **Open.** A room with an absent player, or a seat that nobody has joined, still pauses. And a room is lost if a player goes for good after the move, and the doubled zone is wiped before its seat expires.
 
+**Why three voters cannot close both.** A room is on A1, B1 and C1, and zone C is silent. Nothing shows which fault comes next.
+
+1. To go on after B1's death, the room must have moved before it, because A1 alone cannot rule out that B1 and C1 run behind a partition. Two of its three voters are then in one zone, say A1 and A2, and commit without the third.
+2. Zone A is wiped, and a player is absent. B1 sees silence and then two empty disks, and the connected players have nothing that it lacks.
+3. B1 and those players see the same if zone A was first cut off from them, and sent further frames to the absent player. Going on would give those frames a second input set, so B1 must pause.
+
+C1's log would not help, because it ends before the move. So a room either waits for its zone and pauses after a death, or moves and needs every player after a wipe.
+
+| Further attempt | Result |
+|---|---|
+| Undo the early repair and this recovery (built) | A wipe after a short outage loses nothing. A death 5 s after a zone's loss again pauses every room on that server, and a wipe after 20 s ends every doubled match. One server's death is likelier than a zone's wipe without a drain, so it was not kept |
+| Go on without a player who stays absent for its window (on paper) | Forks in step 3 |
+| Five voters (on paper) | Closes both if each remaining zone has two servers. It changes the wire, the WAL and every recovery rule, and needs a third more capacity than the reserve has |
+
 **Tests.** `a_death_soon_after_the_loss_of_a_zone_stalls_no_room` was an expected failure. The model `two_wiped_disks` now requires that such a room settles, and failed before.
 `matches_survive_the_wipe_of_a_zone_with_two_of_their_replicas` has the whole system, and `a_move_is_complete_although_all_players_go_offline_15_s_after_the_loss_of_a_zone` the [waits that added up](waits-that-add-up.md).
 Models with two wipes and a move that the third voter has missed (62.9 million states), the same without a player (39.7), a release (3.5) and two partitions (6.0) found no violation.

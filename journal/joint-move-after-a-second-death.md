@@ -9,6 +9,8 @@
 **Fix.** A candidate that knows the joint entry to be stable needs only the votes of the incoming half, and its first entry is the final configuration. Those are the conditions under which a leader appends it.
 A candidate without the entry cannot win the outgoing half, because the entry is committed. Every other one needs two incoming voters, so all quorums still intersect. Recoveries are unchanged.
 
+That passed the model and not the simulator: a follower sent entries only to a player who was a few frames behind. A replica without a leader now serves all players while it waits for that acknowledgement.
+
 **Rejected.** Keeping the leader in office would not help the rooms whose leader is the second to die.
 
 **Cost.** None measured. Without any player the room still pauses, as it must: the two silent nodes may be recovering it with those players.

@@ -9,13 +9,21 @@ the other disks. When it returned, those rooms gave 503 in place of 404, and its
 
 **Test.** `a_drained_server_discards_the_replicas_of_expired_rooms`. **Cost.** One small file write at the end of a drain.
 
-**Still open** after a crash: the replica stays for 15 minutes. The answers that it gets are those of a live room whose other disks are missing, and then it is the last copy of the match.
-Telling the two apart needs a list of expired rooms that outlives deploys, which was not built. `known_issue_a_crashed_server_discards_the_replicas_of_expired_rooms` shows it.
+## After a crash
 
-A second review, on paper, found no cheaper evidence:
+The replica stayed for 15 minutes. The answers that it gets are those of a live room whose other two disks are missing, and then it is the last copy of the match. Two reviews, on paper, found no evidence that tells them apart:
 
 | Evidence | Why it fails |
 |---|---|
 | All members answer, and no recovery is possible | Two servers on the wrong volumes answer the same, and one of them may return with its log |
 | The members have run for 15 minutes | Nothing alerts on their wrong volumes while the last replica is down |
 | The cluster has had no room that names this node since its crash | Sound, but it needs a round of all nodes and a record that each new disk inherits. That is a new rule of the directory, which needs a model first |
+
+**Fix.** A room cannot have expired unless the replica was out of contact for longer than the retention. So a node with replicas stores the feed clock every second, and its next run knows its downtime. A replica is discarded at once
+if its downtime and the silence of its members together exceed the shortest retention in the cluster, no client is connected, every member has answered or left for good, and none has a log to recover with.
+The answers decide, as before. A wrong clock only skips or adds the 15 minutes.
+
+**Cost.** If two of a room's disks are missing after an outage longer than the retention, one of them no longer has 15 minutes to return. If both return, they recover without the third. A node with replicas and no replay renames two files a second.
+
+**Tests.** `a_crashed_server_discards_the_replicas_of_expired_rooms` was an expected failure. `a_full_stop_shorter_than_the_retention_discards_no_log_beside_two_empty_disks` and
+`a_full_stop_longer_than_the_retention_discards_no_log_beside_one_empty_disk` guard the two conditions.

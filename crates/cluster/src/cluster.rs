@@ -25,8 +25,6 @@ use crate::{
     MAX_SPECTATOR_DELAY_MS, NodeLoad, NodeState, NodeStatus, RoomLocation, UnavailableReason,
 };
 
-const MAX_LOCATING_ROOM_COUNT: usize = 256;
-
 /// Gauges and counters of one node's control plane.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ClusterMetrics {
@@ -251,10 +249,7 @@ impl Cluster {
 
     /// Starts a search for a room's replicas. Repeated calls are coalesced and bounded.
     pub fn locate_room(&mut self, room_id: RoomId) {
-        let state = &mut self.state;
-        if state.locating_rooms.len() < MAX_LOCATING_ROOM_COUNT && state.locating_rooms.insert(room_id) {
-            state.unstarted_locations.push(room_id);
-        }
+        self.state.locate_room(room_id);
     }
 
     /// Returns the result of a search. A failed search yields nothing.

@@ -315,6 +315,15 @@ impl Directory {
         is_added
     }
 
+    pub fn remove_stalled_room(&mut self, room_id: RoomId) {
+        for (idempotency_hash, record) in self.keys.range_mut(Shard::from_room_id(room_id).get_hash_range()) {
+            record.stalled_room_ids.retain(|stalled_id| *stalled_id != room_id);
+            if record.stalled_room_ids.is_empty() {
+                self.stalled_keys.remove(idempotency_hash);
+            }
+        }
+    }
+
     /// A run that has stopped withdraws nothing, and its successor may have a lower retention. So its publications last
     /// only for the local retention.
     pub fn find_holders(&self, now_us: u64, room_id: RoomId, view: &View) -> ArrayVec<NodeId, MAX_HOLDER_COUNT> {

@@ -25,6 +25,7 @@ use crate::publisher::Publisher;
 use crate::result_log::ResultLog;
 use crate::room_listing::RecentRemovals;
 use crate::service::RecentCreations;
+use crate::view::mix_bits;
 use crate::voters::VoterAgreement;
 use crate::{ApiResponse, ClusterConfig, Host, NodeLoad};
 
@@ -37,6 +38,9 @@ const EXPIRY_BATCH_SIZE: usize = 16;
 const MAX_SYNCHRONIZED_ROOM_COUNT: usize = 512;
 /// A member file with more winners of contested keys is too large to be written at once for each further one.
 const MAX_URGENT_WINNER_COUNT: usize = 1024;
+const MAX_LOCATING_ROOM_COUNT: usize = 256;
+/// For each sweep of the directory. It leaves most searches to clients.
+const MAX_LOCATED_STALLED_ROOM_COUNT: usize = 32;
 pub(crate) const MAX_OPERATION_COUNT: usize = 4096;
 
 pub(crate) struct State {
@@ -322,12 +326,29 @@ impl State {
                 }
             }
             Outcome::RedundancyChecked(report) => self.redundancy_reports.push(report),
-            Outcome::Located { room_id, location, is_archived } => {
+            Outcome::Located { room_id, location, has_replay, is_archived } => {
+                if has_replay {
+                    self.directory.remove_stalled_room(room_id);
+                }
                 self.archived_room_ids.extend(is_archived.then_some(room_id));
                 self.locating_rooms.remove(&room_id);
                 self.room_locations.extend(location.map(|location| (room_id, location)));
             }
         }
+    }
+
+    pub fn locate_room(&mut self, room_id: RoomId) {
+        if self.locating_rooms.len() < MAX_LOCATING_ROOM_COUNT && self.locating_rooms.insert(room_id) {
+            self.unstarted_locations.push(room_id);
+        }
+    }
+
+    /// A stalled room may have recovered and ended since. Its holders do not know which nodes have recorded it.
+    fn locate_stalled_rooms(&mut self) {
+        let rooms = self.directory.list_stalled_rooms();
+        let first_index = mix_bits(self.now_us) as usize % rooms.len().max(1);
+        let batch = rooms.iter().cycle().skip(first_index).take(rooms.len().min(MAX_LOCATED_STALLED_ROOM_COUNT));
+        batch.for_each(|(room_id, _)| self.locate_room(*room_id));
     }
 
     pub fn get_next_deadline_us(&self) -> u64 {
@@ -358,6 +379,9 @@ impl State {
             if self.directory.is_sweep_due(now_us) && self.completeness.get_unconfirmed_nodes().may_hold_rooms(now_us) {
                 let orphaned_rooms = self.directory.list_orphaned_rooms(self.membership.get_view(), &self.local);
                 self.publish_stalled_rooms(orphaned_rooms);
+            }
+            if self.directory.is_sweep_due(now_us) {
+                self.locate_stalled_rooms();
             }
             self.directory.remove_expired(now_us);
             self.recent_creations.remove_expired(now_us);

@@ -134,9 +134,21 @@ fn two_of_three_servers_become_ready_without_the_third() {
 
 #[test]
 fn a_zone_that_restarts_without_reaching_the_others_is_not_ready_and_creates_no_room() {
+    check_restart_behind_partition(ServerAction::Kill);
+}
+
+#[test]
+fn a_drained_zone_that_restarts_without_reaching_the_others_is_not_ready_and_creates_no_room() {
+    check_restart_behind_partition(ServerAction::Terminate);
+}
+
+fn check_restart_behind_partition(stop_action: ServerAction) {
     let mut simulation = start_cluster(6, 40, &format!("{SMALL_ROOM}, match_length_s = 2"));
     let (zone_servers, other_servers) = ([2, 5], [0, 1, 3, 4]);
-    zone_servers.into_iter().for_each(|server| simulation.execute_action(server, ServerAction::Kill));
+    zone_servers.into_iter().for_each(|server| simulation.execute_action(server, stop_action.clone()));
+    let has_exited =
+        |simulation: &mut Simulation| zone_servers.iter().all(|server| simulation.servers[*server].threads.is_empty());
+    assert!(simulation.poll_until(60, has_exited));
     for server in other_servers {
         simulation.execute_action(server, ServerAction::Pause { freeze_monotonic_clock: false });
     }

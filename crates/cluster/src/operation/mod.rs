@@ -46,7 +46,7 @@ const BACKLOG_PER_CALL_US: u64 = 4000;
 pub(crate) enum Outcome {
     Response { request_id: u64, response: ApiResponse },
     Coordinated { idempotency_hash: u128, result: Result<KeyBinding, UnavailableReason> },
-    Located { room_id: RoomId, location: Option<crate::RoomLocation>, is_archived: bool },
+    Located { room_id: RoomId, location: Option<crate::RoomLocation>, has_replay: bool, is_archived: bool },
     RedundancyChecked(RedundancyReport),
 }
 

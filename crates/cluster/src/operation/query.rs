@@ -79,7 +79,9 @@ impl RoomQuery {
 
     fn respond(&self, result: Result<ApiResponse, ApiError>) -> Option<Outcome> {
         Some(match self.kind {
-            QueryKind::Locate => Outcome::Located { room_id: self.room_id, location: None, is_archived: false },
+            QueryKind::Locate => {
+                Outcome::Located { room_id: self.room_id, location: None, has_replay: false, is_archived: false }
+            }
             _ => Outcome::Response { request_id: self.request_id, response: result.unwrap_or_else(ApiResponse::Error) },
         })
     }
@@ -211,7 +213,12 @@ impl RoomQuery {
                 };
                 let is_archived = replay_size.is_some()
                     && get_descriptions().all(|(_, other, ..)| !other.has_ended() || other.replicas.is_empty());
-                Some(Outcome::Located { room_id: self.room_id, location: Some(location), is_archived })
+                Some(Outcome::Located {
+                    room_id: self.room_id,
+                    location: Some(location),
+                    has_replay: replay_size.is_some(),
+                    is_archived,
+                })
             }
             (QueryKind::SpectatorToken { .. }, _) if info.has_ended() => self.respond(Err(ApiError::InvalidRequest {
                 field: "room_id",

@@ -594,3 +594,36 @@ fn one_reader_follows_900_ends_a_second_on_300_servers() {
     println!("{} rooms listed in {} ms", listing.rooms.len(), (network.now_us - start_us) / 1000);
     assert!(listing.is_complete && listing.rooms.iter().map(|(room_id, _)| room_id).eq(network.world.rooms.keys()));
 }
+
+#[test]
+fn a_room_that_had_no_leader_during_a_drain_leaves_the_listing_of_running_rooms_when_it_ends() {
+    for is_drained_node_restarted in [false, true] {
+        let mut network = Network::new(91);
+        network.config.replay_retention_s = 60;
+        let mut network = network.with_servers(9);
+        let room_id = network.create_room(0, Some("key")).unwrap().room_id;
+        network.run_for_ms(100);
+        let [leader, follower, drained] = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
+        network.blocked_links.extend([(drained, leader), (drained, follower)]);
+        network.restore_node(drained);
+        network.run_for_ms(1000);
+        network.call_node(drained, |cluster, _, _| cluster.begin_drain());
+        network.run_for_ms(1000);
+        network.blocked_links.clear();
+        network.run_for_ms(1000);
+        network.call_node(drained, |cluster, now_us, host| cluster.leave(now_us, host, true));
+        network.run_for_ms(100);
+        network.stop_node(drained);
+        network.run_for_ms(3000);
+        assert!(matches!(network.call_api(leader, ApiRequest::EndRoom { room_id }), ApiResponse::Room(_)));
+        if is_drained_node_restarted {
+            network.start_node(drained);
+        }
+        network.run_for_ms(15_000);
+        assert_eq!(list_rooms(&mut network, leader, Some(RoomPhase::Running), 10).rooms, []);
+        assert_eq!(list_rooms(&mut network, leader, None, 10).rooms, [(room_id, Some(RoomPhase::Ended))]);
+        assert_eq!(network.create_room(leader, Some("key")).unwrap().room_id, room_id);
+        network.run_for_ms(60_000);
+        assert_eq!(list_rooms(&mut network, leader, None, 10).rooms, []);
+    }
+}

@@ -227,9 +227,38 @@ fn a_drained_server_discards_the_replicas_of_expired_rooms() {
 }
 
 #[test]
-#[should_panic(expected = "an expired room is paused")]
-fn known_issue_a_crashed_server_discards_the_replicas_of_expired_rooms() {
+fn a_crashed_server_discards_the_replicas_of_expired_rooms() {
     check_return_after_expiry(false);
+}
+
+#[test]
+fn a_full_stop_shorter_than_the_retention_discards_no_log_beside_two_empty_disks() {
+    check_log_survives_full_stop(50, 2);
+}
+
+#[test]
+fn a_full_stop_longer_than_the_retention_discards_no_log_beside_one_empty_disk() {
+    check_log_survives_full_stop(100, 1);
+}
+
+/// Stops all servers of a match that has outlasted their retention of 60 s, for `downtime_s`.
+fn check_log_survives_full_stop(downtime_s: u64, empty_disk_count: usize) {
+    let mut simulation = start_cluster(3, 1, &format!("{SMALL_ROOM}, match_length_s = 200, start_at_warmup = true"));
+    simulation.invariants.iter_mut().for_each(|invariants| invariants.has_damaged_disk = true);
+    for server in 0..3 {
+        simulation.run_for_s(3);
+        Arc::make_mut(&mut simulation.servers[server].settings).replay_retention_s = 60;
+        simulation.restart_server(server, DiskState::Intact);
+    }
+    simulation.run_for_s(70);
+    let room_id = simulation.list_room_ids(2)[0];
+    (0..3).for_each(|server| simulation.execute_action(server, ServerAction::Kill));
+    simulation.run_for_s(downtime_s);
+    for server in 0..3 {
+        simulation.start_server(server, if server < empty_disk_count { DiskState::Empty } else { DiskState::Intact });
+    }
+    simulation.run_for_s(15);
+    assert!(simulation.list_room_ids(2).contains(&room_id));
 }
 
 /// Returns a cluster in which the followers of the only room have been down for 15.2 minutes, and the room's servers.
