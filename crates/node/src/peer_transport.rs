@@ -195,7 +195,7 @@ impl PeerTransport {
                 clock_us: now_us as u32,
                 echo: recent.map(|(member_id, clock_us, heard_us)| Echo {
                     boot_id: member_id.boot_id,
-                    clock_us: clock_us.wrapping_add((now_us - heard_us) as u32),
+                    clock_us: clock_us.wrapping_add(now_us.saturating_sub(heard_us) as u32),
                 }),
             };
             if recent.is_none() || !link.is_echoed || now_us < link.sealer_created_us + MIN_CONFIRMED_LINK_AGE_US {
