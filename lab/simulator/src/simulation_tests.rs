@@ -149,12 +149,14 @@ fn check_restart_behind_partition(stop_action: ServerAction) {
     let has_exited =
         |simulation: &mut Simulation| zone_servers.iter().all(|server| simulation.servers[*server].threads.is_empty());
     assert!(simulation.poll_until(60, has_exited));
+    // The other servers create rooms during a drain.
+    let room_count = simulation.sum_metric(|metrics| metrics.cluster.created_room_total as usize);
     for server in other_servers {
         simulation.execute_action(server, ServerAction::Pause { freeze_monotonic_clock: false });
     }
     zone_servers.into_iter().for_each(|server| simulation.start_server(server, DiskState::Intact));
     assert!(!simulation.poll_readiness(2, 20), "a server is ready behind a partition");
-    assert_eq!(simulation.sum_metric(|metrics| metrics.cluster.created_room_total as usize), 0);
+    assert_eq!(simulation.sum_metric(|metrics| metrics.cluster.created_room_total as usize), room_count);
     other_servers.into_iter().for_each(|server| simulation.execute_action(server, ServerAction::Resume));
     assert!(zone_servers.into_iter().all(|server| simulation.poll_readiness(server, 20)));
 }
