@@ -194,3 +194,17 @@ fn known_issue_distant_clients_of_a_server_that_cannot_send_to_them_meet_the_sta
     scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 250.0.into();
     assert_only_stall_limit(&scenario);
 }
+
+#[test]
+#[should_panic(expected = "stall_max_ms exceeds 300")]
+fn known_issue_a_rebind_while_a_large_frame_waits_meets_the_stall_limit() {
+    for rebind_ms in (2000..3000).step_by(50) {
+        let mut scenario = create_distant_scenario(&[]);
+        enlarge_frames(&mut scenario, 8.0);
+        scenario.room_classes[0].tick_hz = 1.0.into();
+        let outage = "at_s = 2\nkind = 'outage'\nselect = 'seats:0'\nabsence_s = 1";
+        let rebind = format!("at_s = {}\nkind = 'nat_rebind'", f64::from(rebind_ms) / 1e3);
+        scenario.client_events.extend([outage, &rebind].map(|event| toml::from_str(event).unwrap()));
+        assert_only_stall_limit(&scenario);
+    }
+}
