@@ -17,6 +17,8 @@ pub(super) struct ClockDrift {
     peer_clocks_us: Vec<(MemberId, u32)>,
     /// For each recent interval, the part of it that no follower's clock has counted.
     excesses_permille: [u16; INTERVAL_COUNT],
+    /// The sum over all intervals, in which the jitter of heartbeats cancels out.
+    total_excess_us: u64,
 }
 
 impl ClockDrift {
@@ -27,6 +29,7 @@ impl ClockDrift {
             let peer_intervals_us = (self.peer_clocks_us.drain(..))
                 .filter_map(|(peer_id, clock_us)| Some(host.get_peer_clock_us(peer_id)?.wrapping_sub(clock_us)));
             if let Some(peer_interval_us) = peer_intervals_us.max() {
+                self.total_excess_us = (self.total_excess_us + interval_us).saturating_sub(peer_interval_us.into());
                 self.excesses_permille.rotate_right(1);
                 self.excesses_permille[0] =
                     (interval_us.saturating_sub(peer_interval_us.into()) * 1000 / interval_us) as u16;
@@ -37,6 +40,8 @@ impl ClockDrift {
         }
         let mut excesses_permille = self.excesses_permille;
         let median_permille = *excesses_permille.select_nth_unstable(INTERVAL_COUNT / 2).1;
-        if median_permille < MIN_EXCESS_PERMILLE { 0 } else { duration_us * u64::from(median_permille) / 1000 }
+        let excess_permille = if median_permille < MIN_EXCESS_PERMILLE { 0 } else { u64::from(median_permille) };
+        let unsampled_excess_us = SAMPLE_INTERVAL_US * excess_permille / 1000;
+        (duration_us * excess_permille / 1000).min(self.total_excess_us + unsampled_excess_us)
     }
 }
