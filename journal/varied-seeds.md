@@ -112,3 +112,11 @@ Seeds 21,000,000 to 21,031,000 at `418ba44` had no lost, changed or conflicting 
 
 Of the seeds 36,010,000 to 36,016,000 at `7b24da7`, 16 failed, none with a lost or changed frame: eight stalls, six rooms that did not resume within 5 s, one unanswered join (36014508) and one waiting spectator (36012310).
 The join met a recovery's 21 s wait for players. The spectator's room ended during a move, which completed 17 s later, just before the run's end. Before that [its leadership rotated](cut-off-reports-rotate-leadership.md) every 750 ms.
+
+Three failures at `49a22fb` have no directed test:
+
+| Seed | What happened |
+|---|---|
+| 41003283 | A backfilled player joined 40 ms after a server's death and 20 ms before a requested end. Its answer took 20 s, probably the wait for the [stable prefix](stable-prefix.md) |
+| 41001657 | A spectator stalled for 323 ms after a failover at a match's start, until a second server failed |
+| 41002055 | A spectator stalled for 305 ms at 20 Hz while one server's links flapped |
