@@ -16,3 +16,4 @@ mod placement;
 mod random_faults;
 mod rival_rooms;
 mod room_api;
+mod scaling;

@@ -249,3 +249,15 @@ fn a_holder_with_a_hung_disk_does_not_delay_a_replay() {
         }
     }
 }
+
+#[test]
+fn every_server_serves_a_replay_at_250_ms_between_servers() {
+    let mut network = Network::new(39);
+    network.delay_us = 124_000;
+    let mut network = network.with_servers(6);
+    network.run_for_ms(10_000);
+    let room_id = create_ended_room(&mut network).room_id;
+    for index in 0..6 {
+        assert_eq!(download_replay(&mut network, index, room_id), Ok(build_replay(room_id)));
+    }
+}
