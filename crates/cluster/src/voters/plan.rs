@@ -65,12 +65,18 @@ pub(super) fn plan_voters(
         let since_us = get_entry(voter).map_or(configured_us, |entry| entry.down_since_us.get().unwrap_or(now_us));
         now_us < since_us + if is_missing(voter) { VOTER_LIFETIME_US } else { DRAINED_ZONE_LIFETIME_US }
     };
-    let spare = current_voters
-        .iter()
-        .filter(|voter| get_entry(voter).is_none_or(|entry| entry.state != NodeState::Alive))
-        .filter(|voter| voters.len() == 2 || is_expected_back(voter) && is_useful_third_zone(&voters, voter))
-        .min_by_key(|voter| is_missing(voter));
-    voters.extend(spare.map(|voter| Voter { disk_id: voter.disk_id.filter(|_| is_missing(voter)), ..*voter }));
+    let absent_voters =
+        current_voters.iter().filter(|voter| get_entry(voter).is_none_or(|entry| entry.state != NodeState::Alive));
+    let mut spares = Vec::from_iter(
+        absent_voters.map(|voter| Voter { disk_id: voter.disk_id.filter(|_| is_missing(voter)), ..*voter }),
+    );
+    spares.sort_by_key(|spare| spare.disk_id.is_some());
+    match voters.len() {
+        // In a full stop, the last server must not become indispensable.
+        1 => voters.extend(spares.first_chunk::<2>().filter(|pair| pair[1].disk_id.is_none()).into_iter().flatten()),
+        2 => voters.extend(spares.first()),
+        _ => voters.extend(spares.iter().find(|spare| is_expected_back(spare) && is_useful_third_zone(&voters, spare))),
+    }
     voters.sort_unstable_by_key(|voter| voter.server_id);
     // A missing voter causes no change at first, but is not part of one that has another cause.
     let is_unchanged = voters.iter().all(|voter| current_voters.contains(voter))

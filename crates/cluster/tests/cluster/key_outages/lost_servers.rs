@@ -52,3 +52,25 @@ fn keys_resume_after_a_scale_in_two_minutes_after_the_loss_of_a_zone() {
 fn keys_resume_after_a_scale_in_25_s_after_the_loss_of_a_zone() {
     check_scale_in_after_zone_loss(25);
 }
+
+/// All servers drain one after another, and start on two sides.
+#[test]
+fn a_gradual_full_stop_makes_no_server_indispensable_and_no_second_room() {
+    for server_count in [3, 5] {
+        for mask in 1u32..1 << (server_count - 1) {
+            let mut network = Network::new(mask.into()).with_servers(server_count);
+            network.config.seed_addresses = network.nodes.iter().map(|node| node.member.peer_address).collect();
+            (0..server_count).for_each(|index| drain_nodes(&mut network, &[index]));
+            for index in 0..server_count {
+                network.nodes[index].side = (mask >> index & 1) as usize;
+                network.start_node(index);
+            }
+            network.run_for_ms(20_000);
+            let execution = &mut Execution::new(network, format!("mask {mask:b} of {server_count} servers"));
+            for side in execution.list_sides() {
+                let key_count = execution.request_keys(&side, 8).len();
+                assert!(key_count == 8 || side.len() < server_count - 1, "keys are refused: {}", execution.description);
+            }
+        }
+    }
+}
