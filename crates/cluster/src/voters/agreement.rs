@@ -156,7 +156,7 @@ impl VoterAgreement {
         self.get_minority_age_s(now_us) == MINORITY_CREATION_DURATION_S
     }
 
-    /// Returns whether the local server has caught up, and is about to get its vote.
+    /// Returns whether the local server is about to get its vote.
     pub fn is_awaiting_admission(&self, now_us: u64) -> bool {
         Some(now_us) < self.admission_deadline_us
     }
@@ -276,8 +276,11 @@ impl VoterAgreement {
             Some(voter) => voter.disk_id == Some(self.disk_id) && view.voters.get_version().is_final,
             None => !(1..MAX_VOTER_COUNT).contains(&voters.len()),
         };
-        if self.has_caught_up {
-            let deadline_us = self.admission_deadline_us.get_or_insert(now_us + CHANGE_TIMEOUT_US);
+        let local_voter = view.voters.configuration.find_voter(local.id.node_id.server_id);
+        if self.has_caught_up || local_voter.is_some_and(|voter| view.voters.has_lost_disk(voter)) {
+            // To catch up, the node may have to await a failed one.
+            let timeout_us = CHANGE_TIMEOUT_US + if self.has_caught_up { 0 } else { HANDOVER_DURATION_US };
+            let deadline_us = self.admission_deadline_us.get_or_insert(now_us + timeout_us);
             *deadline_us = if is_admitted || local.id.node_id.thread_index > 0 { 0 } else { *deadline_us };
         }
         view.voters.recent_lists.retain(|(_, expiry_us)| now_us < *expiry_us);

@@ -78,8 +78,10 @@ pub(super) fn plan_voters(
         _ => voters.extend(spares.iter().find(|spare| is_expected_back(spare) && is_useful_third_zone(&voters, spare))),
     }
     voters.sort_unstable_by_key(|voter| voter.server_id);
-    // A missing voter causes no change at first, but is not part of one that has another cause.
-    let is_unchanged = voters.iter().all(|voter| current_voters.contains(voter))
+    // A missing voter causes no change at first, but is not part of one that has another cause. Three of four
+    // could lose no further server.
+    let is_unchanged = (voters.len(), current_voters.len()) != (3, 4)
+        && voters.iter().all(|voter| current_voters.contains(voter))
         && current_voters.iter().all(|voter| voters.contains(voter) || is_missing(voter) && is_expected_back(voter));
     (!is_unchanged && !voters.is_empty()).then_some(voters)
 }

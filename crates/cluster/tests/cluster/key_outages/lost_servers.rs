@@ -74,3 +74,46 @@ fn a_gradual_full_stop_makes_no_server_indispensable_and_no_second_room() {
         }
     }
 }
+
+#[test]
+fn keys_resume_after_a_death_30_s_after_an_immediate_replacement() {
+    let mut network = Network::new(0).with_servers(3);
+    network.stop_node(0);
+    network.add_server(0, 1);
+    network.run_for_ms(30_000);
+    network.stop_node(1);
+    network.run_for_ms(20_000);
+    assert_eq!(Execution::new(network, String::new()).request_keys(&[2, 3], 16).len(), 16);
+}
+
+#[test]
+fn a_deploy_without_drains_just_after_a_crash_keeps_the_majority() {
+    let mut network = Network::new(0).with_servers(5);
+    network.run_for_ms(20_000);
+    network.stop_node(4);
+    network.run_for_ms(6000);
+    for index in 0..4 {
+        network.start_node_with_empty_disk(index);
+        let is_ready = (0..300).any(|_| {
+            network.run_for_ms(100);
+            network.call_node(index, |cluster, _, _| cluster.is_ready() && !cluster.is_catching_up())
+        });
+        assert!(is_ready, "node {index} is not ready after 30 s");
+    }
+    network.run_for_ms(20_000);
+    assert_eq!(Execution::new(network, String::new()).request_keys(&[0, 3], 16).len(), 16);
+}
+
+#[test]
+#[should_panic(expected = "three of five servers refuse keys")]
+fn known_issue_keys_resume_after_two_crashes_that_follow_the_scale_in_of_a_zone() {
+    let mut network = Network::new(0);
+    [0, 0, 0, 1, 1, 2].into_iter().for_each(|zone_index| network.add_server(zone_index, 1));
+    network.run_for_ms(20_000);
+    drain_nodes(&mut network, &[5]);
+    network.run_for_ms(30_000);
+    [2, 3].into_iter().for_each(|index| network.stop_node(index));
+    network.run_for_ms(90_000);
+    let key_count = Execution::new(network, String::new()).request_keys(&[0, 4], 16).len();
+    assert_eq!(key_count, 16, "three of five servers refuse keys");
+}
