@@ -18,7 +18,7 @@ Testers showed [seven ways](api-long-partition-splits-keys.md) to a second room 
 3. A list names each voter's disk. Another disk has no vote until it has caught up and a majority has listed it. All voters together are a majority with any disks, which is how an operator ends the loss of most servers.
 
 Suppose a side has a majority of list *L*, and a later list stands alone. Then a majority of *L* stored the change, one of them is on this side with its disk, and it has told the others.
-That fails only if a voter has forgotten the change unnoticed, as below, or after a [scale-in to one server](fleet-full-stop-leaves-one-voter.md).
+That fails only if a voter has forgotten the change unnoticed, as below.
 
 The choice of voters affects only availability:
 

@@ -6,8 +6,9 @@
 
 **Cause.** The list had shrunk to the last server, so that it could add new ones after a scale-in to one.
 
-**Fix.** Two drained voters stay. The last server may still add new ids alone, but not beside a drained server that has returned.
+**Failed attempts.** Keeping two drained voters, while the last server could still add new ids alone, [made second rooms](fleet-sole-voter-splits-cluster.md) and was undone.
+Keeping them without that exception is safe, but then a scale-in to one server and a scale-out refuse all keys: `a_drain_that_leaves_one_server_is_a_handover` failed.
 
-**Cost.** If it does so while the other two start again behind a partition, both sides go on. Each side sees exactly a case that must: a scale-out, and a full stop that one server does not survive.
+**Not fixed.** The drained servers cannot know whether the last one has gone on, so one of the two cases must wait for an operator. The scale-in takes no fault, and this case takes a lost server.
 
-**Test.** `a_gradual_full_stop_makes_no_server_indispensable_and_no_second_room`, which failed first.
+**Test.** `known_issue_a_gradual_full_stop_makes_no_server_indispensable`.

@@ -700,12 +700,7 @@ impl Membership {
                 member,
             }
         });
-        let entries = Vec::from_iter(entries);
-        let alive_ids =
-            entries.iter().filter(|entry| entry.state == NodeState::Alive).map(|entry| entry.member.id.node_id);
-        let returned_ids =
-            alive_ids.filter(|node_id| node_id.thread_index == 0 && departures.has_later_handover(*node_id, 0));
-        self.view.voters.returned_ids = returned_ids.map(|node_id| node_id.server_id).take(2).collect();
+        let entries = entries.collect();
         let mut view =
             View::new(entries, std::mem::take(&mut self.view.voters), &self.failure_order.confirmation_times);
         self.departures = departures;

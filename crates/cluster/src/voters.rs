@@ -112,8 +112,6 @@ pub(crate) struct Voters {
     peers: BTreeMap<ServerId, Peer>,
     /// The view has lacked a majority for over a minute.
     is_majority_overdue: bool,
-    /// Up to two alive servers whose last departure was a handover.
-    pub returned_ids: Vec<ServerId>,
 }
 
 impl Voters {
@@ -146,17 +144,6 @@ impl Voters {
     fn is_majority_of(&self, voters: &[Voter], is_included: impl Fn(ServerId) -> bool) -> bool {
         voters.iter().all(|voter| is_included(voter.server_id))
             || is_weighted_majority(voters, |voter| is_included(voter.server_id) && !self.has_lost_disk(voter))
-            || self
-                .find_sole_voter(voters)
-                .is_some_and(|voter| is_included(voter.server_id) && !self.has_lost_disk(voter))
-    }
-
-    /// Returns the only voter that has not drained, which may add new servers alone. It may not beside a drained server that
-    /// has returned, because the drained voters may then be back too.
-    fn find_sole_voter<'a>(&self, voters: &'a [Voter]) -> Option<&'a Voter> {
-        let mut staying_voters = voters.iter().filter(|voter| voter.disk_id.is_some());
-        let voter = staying_voters.next().filter(|_| staying_voters.next().is_none())?;
-        self.returned_ids.iter().all(|server_id| *server_id == voter.server_id).then_some(voter)
     }
 
     fn has_lost_disk(&self, voter: &Voter) -> bool {

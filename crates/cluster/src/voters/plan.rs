@@ -65,30 +65,30 @@ pub(super) fn plan_voters(
         let since_us = get_entry(voter).map_or(configured_us, |entry| entry.down_since_us.get().unwrap_or(now_us));
         now_us < since_us + if is_missing(voter) { VOTER_LIFETIME_US } else { DRAINED_ZONE_LIFETIME_US }
     };
-    let absent_voters =
-        current_voters.iter().filter(|voter| get_entry(voter).is_none_or(|entry| entry.state != NodeState::Alive));
-    let mut spares = Vec::from_iter(
-        absent_voters.map(|voter| Voter { disk_id: voter.disk_id.filter(|_| is_missing(voter)), ..*voter }),
-    );
-    spares.sort_by_key(|spare| spare.disk_id.is_some());
-    match voters.len() {
-        // In a full stop, the last server must not become indispensable.
-        1 => voters.extend(spares.first_chunk::<2>().filter(|pair| pair[1].disk_id.is_none()).into_iter().flatten()),
-        2 => voters.extend(spares.first()),
-        _ => voters.extend(spares.iter().find(|spare| is_expected_back(spare) && is_useful_third_zone(&voters, spare))),
-    }
+    let spare = current_voters
+        .iter()
+        .filter(|voter| get_entry(voter).is_none_or(|entry| entry.state != NodeState::Alive))
+        .filter(|voter| voters.len() == 2 || is_expected_back(voter) && is_useful_third_zone(&voters, voter))
+        .min_by_key(|voter| is_missing(voter));
+    voters.extend(spare.map(|voter| Voter { disk_id: voter.disk_id.filter(|_| is_missing(voter)), ..*voter }));
     voters.sort_unstable_by_key(|voter| voter.server_id);
     // A missing voter causes no change at first, but is not part of one that has another cause. Three of four
-    // could lose no further server.
-    let is_unchanged = (voters.len(), current_voters.len()) != (3, 4)
+    // could lose no further server, but without the last voter of a zone another zone could be the majority.
+    let is_tie_avoidable =
+        (voters.len(), current_voters.len()) == (3, 4) && list_zones(&voters) == list_zones(current_voters);
+    let is_unchanged = !is_tie_avoidable
         && voters.iter().all(|voter| current_voters.contains(voter))
         && current_voters.iter().all(|voter| voters.contains(voter) || is_missing(voter) && is_expected_back(voter));
     (!is_unchanged && !voters.is_empty()).then_some(voters)
 }
 
+fn list_zones(voters: &[Voter]) -> BTreeSet<[u8; 4]> {
+    voters.iter().map(|voter| voter.zone_hash).collect()
+}
+
 /// Returns whether the absent `spare` adds a third zone to `voters`, which can lose any one server without it.
 fn is_useful_third_zone(voters: &[Voter], spare: &Voter) -> bool {
-    let zones = BTreeSet::from_iter(voters.iter().map(|voter| voter.zone_hash));
+    let zones = list_zones(voters);
     let mut all_voters = [voters, &[*spare]].concat();
     all_voters.sort_unstable_by_key(|voter| voter.server_id);
     let is_dispensable = |failed: &Voter| is_weighted_majority(&all_voters, |voter| voter != spare && voter != failed);

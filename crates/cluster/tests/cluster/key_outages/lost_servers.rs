@@ -1,5 +1,7 @@
 //! Servers that stay lost while others drain or restart. New keys must resume without an operator.
 
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
+
 use super::Execution;
 use crate::harness::Network;
 use crate::lifecycle::drain_nodes;
@@ -53,9 +55,19 @@ fn keys_resume_after_a_scale_in_25_s_after_the_loss_of_a_zone() {
     check_scale_in_after_zone_loss(25);
 }
 
-/// All servers drain one after another, and start on two sides.
 #[test]
-fn a_gradual_full_stop_makes_no_server_indispensable_and_no_second_room() {
+fn a_gradual_full_stop_makes_no_second_room() {
+    check_gradual_full_stop(|side, server_count| side.len() >= 3 && side.contains(&(server_count - 1)));
+}
+
+#[test]
+#[should_panic(expected = "keys are refused")]
+fn known_issue_a_gradual_full_stop_makes_no_server_indispensable() {
+    check_gradual_full_stop(|side, server_count| side.len() >= server_count - 1);
+}
+
+/// All servers drain one after another, and start on two sides.
+fn check_gradual_full_stop(must_bind_keys: fn(&[usize], usize) -> bool) {
     for server_count in [3, 5] {
         for mask in 1u32..1 << (server_count - 1) {
             let mut network = Network::new(mask.into()).with_servers(server_count);
@@ -69,7 +81,11 @@ fn a_gradual_full_stop_makes_no_server_indispensable_and_no_second_room() {
             let execution = &mut Execution::new(network, format!("mask {mask:b} of {server_count} servers"));
             for side in execution.list_sides() {
                 let key_count = execution.request_keys(&side, 8).len();
-                assert!(key_count == 8 || side.len() < server_count - 1, "keys are refused: {}", execution.description);
+                assert!(
+                    key_count == 8 || !must_bind_keys(&side, server_count),
+                    "keys are refused: {}",
+                    execution.description
+                );
             }
         }
     }
@@ -116,4 +132,47 @@ fn known_issue_keys_resume_after_two_crashes_that_follow_the_scale_in_of_a_zone(
     network.run_for_ms(90_000);
     let key_count = Execution::new(network, String::new()).request_keys(&[0, 4], 16).len();
     assert_eq!(key_count, 16, "three of five servers refuse keys");
+}
+
+/// Five servers drain in turn. The first four start on one side of a partition, and the last with a new one on the other.
+fn restart_gradually_stopped_cluster_in_partition() -> Network {
+    let mut network = Network::new(0).with_servers(5);
+    network.config.seed_addresses = network.nodes.iter().map(|node| node.member.peer_address).collect();
+    (0..5).for_each(|index| drain_nodes(&mut network, &[index]));
+    network.add_server(1, 1);
+    for index in 0..6 {
+        network.nodes[index].side = usize::from(index >= 4);
+        network.start_node(index);
+    }
+    network.run_for_ms(20_000);
+    network
+}
+
+#[test]
+#[should_panic(expected = "a live room is denied")]
+fn known_issue_the_last_server_of_a_gradual_full_stop_denies_no_room_of_the_others() {
+    let mut network = restart_gradually_stopped_cluster_in_partition();
+    if let Ok(room) = network.create_room(0, None) {
+        let response = network.call_api(4, ApiRequest::InspectRoom { room_id: room.room_id });
+        assert!(!matches!(response, ApiResponse::Error(ApiError::RoomNotFound)), "a live room is denied");
+    }
+}
+
+#[test]
+fn only_one_side_binds_keys_if_a_new_server_joins_the_last_of_a_gradual_full_stop() {
+    let execution = &mut Execution::new(restart_gradually_stopped_cluster_in_partition(), String::new());
+    let key_counts = [&[0, 1, 2, 3][..], &[4, 5]].map(|side| execution.request_keys(side, 8).len());
+    assert!(matches!(key_counts, [8, 0] | [0, 8]), "{key_counts:?}");
+}
+
+#[test]
+fn keys_outlast_the_loss_of_the_larger_zone_just_after_an_outage_of_one_of_four_servers() {
+    let mut network = Network::new(0).with_servers(4);
+    network.run_for_ms(20_000);
+    network.stop_node(1);
+    network.run_for_ms(8000);
+    [0, 3].into_iter().for_each(|index| network.stop_node(index));
+    network.start_node(1);
+    network.run_for_ms(25_000);
+    assert_eq!(Execution::new(network, String::new()).request_keys(&[1, 2], 16).len(), 16);
 }
