@@ -42,3 +42,5 @@ for that member's campaign. It starts an election itself if a third of the leade
 **Open.** With the third replica down, nobody can take over: `known_issue_heavy_loss_between_the_last_two_replicas_meets_the_stall_limit`.
 
 **Tests.** `a_leader_that_is_barely_reachable_meets_the_stall_limit` was an expected failure. `a_leader_with_heavy_loss_or_jitter_is_replaced_once_and_within_the_stall_limit` also counts the takeovers.
+
+That fix made [leadership oscillate under a preference](bypass-oscillates-with-preference.md).

@@ -77,11 +77,17 @@ impl Relay {
 
     /// Notes that a player needs this replica to reach `leader_id`.
     pub fn record_unreached_leader(&mut self, now_us: u64, leader_id: MemberId) {
-        let UnreachedLeaders { forwardings, hold_downs, .. } = &mut **self.unreached_leaders.get_or_insert_default();
+        let forwardings = &mut self.unreached_leaders.get_or_insert_default().forwardings;
         if extend_series(forwardings, leader_id, now_us) >= TRANSFER_DELAY_US / 2 {
-            hold_downs.retain(|&(member_id, end_us)| member_id != leader_id && now_us < end_us);
-            hold_downs.push((leader_id, now_us + UNREACHED_HOLD_DOWN_US));
+            self.start_hold_down(now_us, leader_id);
         }
+    }
+
+    /// Rules out optional transfers to `leader_id` for [`UNREACHED_HOLD_DOWN_US`].
+    pub fn start_hold_down(&mut self, now_us: u64, leader_id: MemberId) {
+        let hold_downs = &mut self.unreached_leaders.get_or_insert_default().hold_downs;
+        hold_downs.retain(|&(member_id, end_us)| member_id != leader_id && now_us < end_us);
+        hold_downs.push((leader_id, now_us + UNREACHED_HOLD_DOWN_US));
     }
 
     pub fn was_leader_unreached(&self, now_us: u64, leader_id: MemberId) -> bool {

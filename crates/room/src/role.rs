@@ -171,6 +171,10 @@ impl Leadership {
         self.leaderless_since_us.is_some()
     }
 
+    pub fn get_previous_leader_id(&self) -> Option<MemberId> {
+        *self.previous_leader_id
+    }
+
     pub fn get_leaderless_since_us(&self) -> Option<u64> {
         self.leaderless_since_us
     }

@@ -100,6 +100,12 @@ impl Room {
         let leaderless_since_us = self.leadership.get_leaderless_since_us();
         let has_new_leadership = self.leadership.is_outdated(&self.replica);
         if has_new_leadership {
+            // A preference or the load would return the room to a leader that was bypassed for its lossy link.
+            if previous.is_some_and(|previous| previous.is_following())
+                && let Some(leader_id) = self.leadership.get_previous_leader_id().filter(|id| host.is_link_lossy(*id))
+            {
+                self.relay.start_hold_down(now_us, leader_id);
+            }
             self.leadership.update(now_us, &self.replica, host);
             self.forward_missing_prefix(self.replica.get_leader(), host);
             self.delivery.take_over_clients(now_us, &mut self.timers);

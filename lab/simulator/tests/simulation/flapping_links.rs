@@ -101,3 +101,22 @@ fn known_issue_heavy_loss_between_the_last_two_replicas_meets_the_stall_limit() 
         ["target = 'zone:2', kind = 'partition'", "target = 'zone:1', kind = 'packet_loss', loss_probability = 0.5"];
     (0..4).for_each(|seed| assert_stall_at_most(&create_degraded_scenario(seed, &faults), 300.0));
 }
+
+#[test]
+fn a_preference_does_not_keep_returning_rooms_to_a_bypassed_leader() {
+    let faults = [(2, 0.4), (0, 0.05)].map(|(zone, loss_probability)| {
+        format!(
+            "{{ at_s = 1, target = 'zone:1', peer = 'zone:{zone}', expect = 'failover', kind = 'packet_loss', \
+             loss_probability = {loss_probability} }}"
+        )
+    });
+    let mut scenario = create_scenario(3, 12, &faults.join(", "));
+    scenario.rooms.leader_preference_probability = 1.0;
+    scenario.infrastructure.inter_zone_rtt_ms = 30.0.into();
+    for seed in 0..4 {
+        let outcome = run_scenario(&Scenario { seed, ..scenario.clone() }, &RunOptions::default(), |_, _| {}).unwrap();
+        assert_metric_at_most(&outcome, "stall_max_ms", 300.0);
+        let count = outcome.coverage.get_count("room.takeovers");
+        assert!(count <= ROOM_COUNT as u64, "{count} takeovers with seed {seed}");
+    }
+}
