@@ -37,10 +37,10 @@ for that member's campaign. It starts an election itself if a third of the leade
 | Both followers need the strong evidence | 10 of 1,380 runs of the hardest cells still failed, all at 10 Hz |
 | Any gap in the sequence counts | After a pause of 900 ms it caused a needless election, and three missed inputs in an existing test. An outage of 300 ms or more does not count now |
 
-**Cost.** With one lossy link, that follower polls in vain every 50 ms in each of the leader's rooms. An overloaded socket also looks lossy, which was not measured.
+**Cost.** An overloaded socket also looks lossy, which was not measured.
 
 **Open.** With the third replica down, nobody can take over: `known_issue_heavy_loss_between_the_last_two_replicas_meets_the_stall_limit`.
 
 **Tests.** `a_leader_that_is_barely_reachable_meets_the_stall_limit` was an expected failure. `a_leader_with_heavy_loss_or_jitter_is_replaced_once_and_within_the_stall_limit` also counts the takeovers.
 
-That fix made [leadership oscillate under a preference](bypass-oscillates-with-preference.md).
+That fix made [leadership oscillate under a preference](bypass-oscillates-with-preference.md), and [a follower stop relaying](bypassing-follower-stops-relaying.md).

@@ -191,8 +191,9 @@ impl FailureDetector {
         self.get_peer(member_id).is_some_and(|peer| peer.suspected_since_us.is_some())
     }
 
+    /// A leader with a good link commits over that one, and this node may have to relay to it.
     pub fn is_link_unreliable(&self, now_us: u64, member_id: MemberId) -> bool {
-        self.get_peer(member_id).is_some_and(|peer| now_us < peer.unreliable_until_us)
+        self.get_peer(member_id).is_some_and(|peer| now_us < peer.unreliable_until_us && !peer.has_good_link)
     }
 
     /// Takes in that the link to `member_id` is lossy, before the heartbeat that shows it. The link is unreliable if it
@@ -203,7 +204,7 @@ impl FailureDetector {
         if has_heavy_loss || (peer.suspected_since_us.is_some() && !peer.has_recent_outage(now_us)) {
             peer.unreliable_until_us = now_us + UNRELIABLE_DURATION_US;
         }
-        if (peer.next_unreliable_notice_us..peer.unreliable_until_us).contains(&now_us) {
+        if (peer.next_unreliable_notice_us..peer.unreliable_until_us).contains(&now_us) && !peer.has_good_link {
             peer.next_unreliable_notice_us = now_us + UNRELIABLE_NOTICE_INTERVAL_US;
             self.changed_peers.push(member_id);
         }

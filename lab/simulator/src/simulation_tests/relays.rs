@@ -78,3 +78,20 @@ fn a_returning_zone_takes_the_replica_that_no_player_depends_on() {
         assert_all_seats_play(&simulation);
     }
 }
+
+#[test]
+fn a_follower_keeps_a_leader_whose_other_link_is_good() {
+    let mut simulation = start_cluster(3, 1, &ROOM_CLASS.replace("tick_hz = 10", "tick_hz = 60"));
+    prefer_server(&mut simulation, 3, 0);
+    simulation.run_for_s(3);
+    let (remotes, effect) = (RemoteSet::Servers(vec![1]), PacketEffect::Drop { probability: 0.45 });
+    let loss = Impairment::Network { remotes, direction: FaultDirection::Outbound, effect };
+    simulation.execute_action(0, ServerAction::SetImpairments(Impairments(vec![loss])));
+    simulation.run_for_s(2);
+    let is_leaderless = |_: &u32| {
+        simulation.run_until(simulation.now_us + 3000);
+        simulation.servers[1].threads[0].node.get_rooms().all(|(_, room)| room.get_replica().get_leader().is_none())
+    };
+    let count = (0..1000).filter(is_leaderless).count();
+    assert!(count <= 30, "the follower had no leader to relay to in {count} of 1000 samples");
+}
