@@ -19,11 +19,7 @@ The replica stayed for 15 minutes. The answers that it gets are those of a live 
 | The members have run for 15 minutes | Nothing alerts on their wrong volumes while the last replica is down |
 | The cluster has had no room that names this node since its crash | Sound, but it needs a round of all nodes and a record that each new disk inherits. That is a new rule of the directory, which needs a model first |
 
-**Fix.** A room cannot have expired unless the replica was out of contact for longer than the retention. So a node with replicas stores the feed clock every second, and its next run knows its downtime. A replica is discarded at once
-if its downtime and the silence of its members together exceed the shortest retention in the cluster, no client is connected, every member has answered or left for good, and none has a log to recover with.
-The answers decide, as before. A wrong clock only skips or adds the 15 minutes.
+**A failed attempt** (ade287e). A room cannot have expired unless the replica was out of contact for longer than the retention. So each run measured its downtime, and discarded a replica at once
+after such an absence, if every member had answered and none had a log. That [lost live matches](placement-missed-expiry-discards-best-log.md), and was undone.
 
-**Cost.** If two of a room's disks are missing after an outage longer than the retention, one of them no longer has 15 minutes to return. If both return, they recover without the third. A node with replicas and no replay renames two files a second.
-
-**Tests.** `a_crashed_server_discards_the_replicas_of_expired_rooms` was an expected failure. `a_full_stop_shorter_than_the_retention_discards_no_log_beside_two_empty_disks` and
-`a_full_stop_longer_than_the_retention_discards_no_log_beside_one_empty_disk` guard the two conditions.
+**Not fixed.** `known_issue_a_crashed_server_discards_the_replicas_of_expired_rooms` shows it. The table's last row is left to try.

@@ -221,15 +221,6 @@ impl Archive {
         self.feed_clock.get_min_expired_age_ms(now_us).unsigned_abs()
     }
 
-    /// Stores the feed clock, from which the next run measures [`Self::get_downtime_ms`].
-    pub fn record_uptime(&mut self) {
-        self.feed_clock.request_write();
-    }
-
-    pub fn get_downtime_ms(&self) -> u64 {
-        self.feed_clock.downtime_ms
-    }
-
     pub fn set_time(&mut self, now_us: u64) {
         self.store.set_time(now_us);
     }

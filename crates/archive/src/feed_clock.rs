@@ -23,8 +23,6 @@ pub(crate) struct FeedClock {
     /// The reading at monotonic time 0, or `None` while the clock is unused.
     origin_ms: Option<i64>,
     retention_ms: i64,
-    /// The time between the previous run's last stored reading and the start of this one.
-    pub downtime_ms: u64,
     /// Earlier runs or other nodes may have removed the results that ended up to this reading.
     expiry_limit_ms: Option<i64>,
     /// Those of the reading and of the expiry limit.
@@ -46,7 +44,6 @@ impl FeedClock {
         Self {
             local_id,
             origin_ms: None,
-            downtime_ms: 0,
             retention_ms: (retention_us / 1000) as i64,
             expiry_limit_ms: files.expiry_limit_file.get_stored_ms(),
             files: [files.feed_clock_file.clone(), files.expiry_limit_file.clone()],
@@ -62,8 +59,6 @@ impl FeedClock {
     }
 
     pub fn start_clock(&mut self, now_us: u64, wall_clock_ms: i64) {
-        let downtime_ms = self.files[0].get_stored_ms().map(|stored_ms| wall_clock_ms.saturating_sub(stored_ms));
-        self.downtime_ms = downtime_ms.unwrap_or(0).max(0).unsigned_abs();
         self.raise_reading(now_us, wall_clock_ms.max(self.files[0].get_stored_ms().unwrap_or(i64::MIN)));
     }
 
@@ -79,11 +74,6 @@ impl FeedClock {
     pub fn read_clock_ms(&mut self, now_us: u64) -> Option<i64> {
         (self.was_read, self.was_read_since_request) = (true, true);
         self.get_reading_ms(now_us)
-    }
-
-    /// Has the reading stored soon, without an exchange with other nodes.
-    pub fn request_write(&mut self) {
-        self.was_read = true;
     }
 
     pub fn get_min_expired_age_ms(&self, now_us: u64) -> i64 {

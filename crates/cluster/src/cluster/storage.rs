@@ -26,20 +26,6 @@ impl Cluster {
         self.state.archive.is_only_copy(room_id)
     }
 
-    /// Has the time stored, at most once a second, so that the next run can measure its downtime.
-    pub fn record_uptime(&mut self) {
-        self.state.archive.record_uptime();
-    }
-
-    pub fn get_downtime_us(&self) -> u64 {
-        self.state.archive.get_downtime_ms().saturating_mul(1000)
-    }
-
-    /// Returns whether a room can end and expire within `duration_us`, under the retention of any node.
-    pub fn can_result_expire_within(&self, duration_us: u64) -> bool {
-        duration_us / 1000 > self.state.archive.get_min_expired_age_ms(self.state.now_us)
-    }
-
     /// Returns whether the retention of a local replica's record has ended.
     pub fn has_record_expired(&self, room_id: RoomId) -> bool {
         self.state.archive.has_expired(room_id)

@@ -7,7 +7,6 @@ use framelog_replication::{Recoverability, Replica};
 use framelog_room::Room;
 
 use super::Node;
-use crate::room_table::Slot;
 
 /// How long a replica has no leader before it asks the directory, and how often it asks again.
 const SEARCH_INTERVAL_US: u64 = 3_000_000;
@@ -61,39 +60,18 @@ impl Node {
         obsolete_ids
     }
 
-    /// Returns whether no member is left to recover the room with, after an absence in which it can have ended and expired.
-    /// Otherwise two of its disks are lost, and it is kept in case one returns. See journal/ops-returning-server-expired-rooms.md.
-    fn has_missed_expiry(&self, slot: &Slot) -> bool {
-        let (room, replica, local_id) = (&slot.room, slot.room.get_replica(), self.context.get_local().id);
-        let silence_us =
-            room.get_leaderless_since_us().map_or(0, |since_us| slot.silent_member_us.saturating_sub(since_us));
-        let downtime_us = if replica.is_voter(local_id) { 0 } else { self.cluster.get_downtime_us() };
-        self.cluster.can_result_expire_within(downtime_us.saturating_add(silence_us))
-            && room.get_connection_count() == 0
-            && self.find_silent_member(replica).is_none()
-            && (replica.get_recoverability() == Some(Recoverability::Unrecoverable)
-                || replica.is_last_log(local_id.node_id, |node_id| self.has_left_for_good(node_id)))
-    }
-
-    fn retire_obsolete_room(&mut self, room_id: RoomId) {
-        if let Some(index) = self.rooms.find_index(room_id)
-            && self.rooms.get_room(index).is_some_and(|room| self.is_stuck_without_leader(room))
-        {
-            tracing::debug!(room = %room_id, "discarding a replica of a room that has gone on without it");
-            self.history.retain_entries(room_id, &mut self.context, &mut self.rooms);
-            self.cluster.mark_room_changed(room_id);
-            self.rooms.retire(&mut self.context, index);
-        }
-    }
-
     /// Retires the replicas that have missed the end of their room. No tombstone tells them after a deploy with empty disks.
     pub(super) fn retire_finished_rooms(&mut self) {
         let mut obsolete_ids = self.take_obsolete_drained_rooms();
         while let Some(room_id) = obsolete_ids.pop().or_else(|| self.cluster.poll_archived_room()) {
-            self.retire_obsolete_room(room_id);
-        }
-        if self.rooms.iter().next().is_some() {
-            self.cluster.record_uptime();
+            if let Some(index) = self.rooms.find_index(room_id)
+                && self.rooms.get_room(index).is_some_and(|room| self.is_stuck_without_leader(room))
+            {
+                tracing::debug!(room = %room_id, "discarding a replica of a room that has gone on without it");
+                self.history.retain_entries(room_id, &mut self.context, &mut self.rooms);
+                self.cluster.mark_room_changed(room_id);
+                self.rooms.retire(&mut self.context, index);
+            }
         }
         if self.context.now_us < self.leaderless_searches.next_search_us {
             return;
@@ -106,11 +84,6 @@ impl Node {
         let has_more = (searches.batch_index + 1) * MAX_SEARCH_COUNT < room_ids.len();
         searches.batch_index = if has_more { searches.batch_index + 1 } else { 0 };
         searches.next_search_us = self.context.now_us + if has_more { BATCH_INTERVAL_US } else { SEARCH_INTERVAL_US };
-        for &room_id in batch {
-            if self.rooms.find_slot(room_id).is_some_and(|slot| self.has_missed_expiry(slot)) {
-                self.retire_obsolete_room(room_id);
-            }
-        }
     }
 
     fn is_stuck_without_leader(&self, room: &Room) -> bool {
