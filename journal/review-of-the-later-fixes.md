@@ -1,0 +1,26 @@
+# A review of the fixes after 5b17358, and what has no test
+
+A model reviewer read 5b17358 to fc6ceb9, and ran nothing. About 30 changed checks were as strict as before, or had been wrong.
+One is weaker: in `a_zone_that_is_cut_off…stops_no_key` the lost zone need not bind keys any more, so its check for hidden keys can be vacuous.
+
+## Exclusions that are wider than their proofs
+
+| Part of the row | Why the proof does not cover it |
+|---|---|
+| A memory snapshot in a match that has recovered before | A connected player has a receipt, which only lacks an epoch |
+| 750 ms for a session that no log names | Nothing in the brief requires progress that soon |
+| Former members that hear a session of every token | The proof covers only hearing of most servers |
+
+## Open, without a test that is expected to fail
+
+| Source | Case |
+|---|---|
+| Authors of fixes, by reading | An older session can win beside a server of `c8de75d`. Past 100 launches, a first hello restarts no window. A native loop at 1 Hz that submits its outcome after its requests reports it late |
+| The same | A delayed spectator gets a burst of frames early after a restart of all servers, or if it forges acknowledgements |
+| The same | [Slow DNS](fleet-leads.md) adds wrong seed hashes. A server that returns after a room's expiry [lists it](stalled-room-stays-listed.md) for 10 minutes |
+| A model tester | A zone that is redeployed under new ids while another dies blocks keys, like [a drained zone](fleet-drained-zone-outvotes-survivors.md) |
+| One control run on a busy machine | Three servers admitted 878 rooms, not 750. A false suspicion may have released the reserve. Not reproduced |
+| 6,000 seeds at 49a22fb | 41001214 and 41004564 resume late, 41003283 has an unanswered join, and two stall a spectator |
+| 10,000 seeds at e771e13 | 42002301 resumes late. 42000018, 42000979, 42001089, 42002141, 42004314, 42007550 (1.6 s) and 42009730 stall. Not diagnosed |
+| Seeds of `c8de75d`'s ancestors | Never diagnosed: 9119293 (an early expiry), [eight slow drains](waits-in-drains-and-readiness.md), 8023264 and 8055124 (stalled streams), 9048775 (a slow creation) |
+| Earlier measurements | [Stalls of 430 ms](region-test.md), [skipped inputs](promise-check.md), [freezes on `mobile_5g`](margin-from-missed-inputs.md), [late browser inputs](browser-gateway.md), and [delays under 30 ms](failover-levers.md) |
