@@ -124,7 +124,7 @@ impl FeedClock {
             self.next_write_us = now_us + WRITE_INTERVAL_US;
             self.write = Some(host.get_file_queue().submit(Priority::Flush, Cost::default(), move |file_system| {
                 for (file, reading_ms) in files.iter_mut().zip([clock_ms, limit_ms]) {
-                    if let Err(error) = file.write_reading(file_system, reading_ms) {
+                    if let Err(error) = file.write_reading(file_system, reading_ms, || true) {
                         tracing::debug!(%error, "cannot store the feed clock");
                         break;
                     }

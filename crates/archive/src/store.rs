@@ -12,7 +12,7 @@ use std::sync::Arc;
 use framelog_file_queue::{Cost, FileQueue, FileTask, Priority};
 use framelog_protocol::RoomId;
 
-use crate::files::{ArchiveFiles, ClockFile, PackWriter, Record, remove_pack};
+use crate::files::{ArchiveFiles, ClockFile, PackWriter, Record, can_open_packs, remove_pack};
 
 /// How often the clock is stored and unused packs are removed. That job also shows whether the disk works.
 const UPKEEP_INTERVAL_MS: i64 = 1000;
@@ -292,10 +292,13 @@ impl Store {
         self.maintenance_start_ms = self.clock_ms;
         let (directory, clock_ms) = (self.directory.clone(), self.clock_ms);
         let pack_ids = std::mem::take(&mut self.unreferenced_pack_ids);
+        let referenced_pack_ids = Vec::from_iter(self.reference_counts.keys().copied());
         Maintenance::Running(file_queue.submit(Priority::Flush, Cost::default(), move |file_system| {
             // A pack that is not removed now is removed after the next start.
             let removal = pack_ids.into_iter().try_for_each(|pack_id| remove_pack(file_system, &directory, pack_id));
-            let result = clock_file.write_reading(file_system, clock_ms).and(removal);
+            // The write keeps failing if packs were deleted with the clock file, so that no lost copy is acknowledged.
+            let may_recreate = || can_open_packs(file_system, &directory, &referenced_pack_ids);
+            let result = clock_file.write_reading(file_system, clock_ms, may_recreate).and(removal);
             (clock_file, result)
         }))
     }

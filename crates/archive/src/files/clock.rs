@@ -31,12 +31,22 @@ impl ClockFile {
         self.directory.join(format!("{clock_ms}.{}", self.extension))
     }
 
-    /// Fails from the moment that the directory's content is deleted.
-    pub fn write_reading(&mut self, file_system: &dyn FileSystem, clock_ms: i64) -> io::Result<()> {
+    /// If the file has been deleted, creates it again only if `may_recreate` returns true, and otherwise fails.
+    pub fn write_reading(
+        &mut self,
+        file_system: &dyn FileSystem,
+        clock_ms: i64,
+        may_recreate: impl FnOnce() -> bool,
+    ) -> io::Result<()> {
+        let path = self.get_path(clock_ms);
+        let create_file = || file_system.create_file(&path).map(drop);
         match self.stored_ms {
             Some(stored_ms) if stored_ms == clock_ms => {}
-            Some(stored_ms) => file_system.rename_file(&self.get_path(stored_ms), &self.get_path(clock_ms))?,
-            None => drop(file_system.create_file(&self.get_path(clock_ms))?),
+            Some(stored_ms) => match file_system.rename_file(&self.get_path(stored_ms), &path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound && may_recreate() => create_file()?,
+                result => result?,
+            },
+            None => create_file()?,
         }
         self.stored_ms = Some(clock_ms);
         Ok(())

@@ -15,7 +15,7 @@ mod startup;
 
 pub(crate) use batch::{Batch, CHUNK_BYTES, Fragment, decode_chunk, encode_chunk, open_replay_stream};
 pub(crate) use clock::ClockFile;
-pub(crate) use pack::{BLOCK_BYTES, Header, PackWriter, Record, remove_pack};
+pub(crate) use pack::{BLOCK_BYTES, Header, PackWriter, Record, can_open_packs, remove_pack};
 pub use startup::ArchiveFiles;
 
 fn build_data_error(message: impl Into<String>) -> std::io::Error {

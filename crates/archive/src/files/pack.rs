@@ -251,3 +251,9 @@ pub(crate) fn remove_pack(file_system: &dyn FileSystem, directory: &Path, pack_i
     }
     Ok(())
 }
+
+/// Returns whether both files of each of `pack_ids` can be opened.
+pub(crate) fn can_open_packs(file_system: &dyn FileSystem, directory: &Path, pack_ids: &[u64]) -> bool {
+    let can_open = |pack_id, extension| file_system.open_file(&get_path(directory, pack_id, extension)).is_ok();
+    pack_ids.iter().all(|&pack_id| can_open(pack_id, INDEX_EXTENSION) && can_open(pack_id, PACK_EXTENSION))
+}

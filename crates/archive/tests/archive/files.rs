@@ -313,3 +313,23 @@ fn a_missing_directory_on_a_full_disk_is_an_empty_archive() {
     disk.set_write_errno(Some(5));
     ArchiveFiles::open(&disk, Path::new(DIRECTORY)).unwrap_err();
 }
+
+#[test]
+fn deleted_clock_files_are_created_again_and_the_node_takes_copies() {
+    let mut network = Network::new(3, 30);
+    let room_ids = network.end_rooms(3, 1000);
+    let node = &mut network.nodes[0];
+    node.archive.as_mut().unwrap().start_feed_clock(network.now_us, 1_000_000);
+    network.wait_until(2000, |network| network.has_copies(&room_ids, 3));
+    network.run_for_ms(2000);
+    let list_clock_files = |network: &Network| {
+        ["clock", "feed-time", "expiry-limit"].map(|extension| network.list_files(0, extension)).concat()
+    };
+    assert_eq!(list_clock_files(&network).len(), 3);
+    list_clock_files(&network).iter().for_each(|path| network.nodes[0].disk.remove_file(path).unwrap());
+    network.run_for_ms(5000);
+    network.begin_drain(1);
+    network.stop_node(2);
+    network.wait_until(10_000, |network| network.is_handed_over(1));
+    assert_eq!((list_clock_files(&network).len(), network.get_metrics(0).error_total), (3, 0));
+}
