@@ -255,7 +255,9 @@ impl framelog_room::Host for RoomHost<'_> {
 
     fn get_peer_clock_us(&self, peer_id: MemberId) -> Option<u32> {
         let peer = self.context.detector.get_peer(peer_id).filter(|peer| peer.suspected_since_us.is_none())?;
-        peer.clock.get_latest_time_us()
+        peer.clock
+            .get_latest_time_us()
+            .filter(|_| peer_id.node_id.server_id != self.context.get_local().id.node_id.server_id)
     }
 
     fn has_rejoined_cluster(&self) -> bool {

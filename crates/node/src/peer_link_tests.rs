@@ -1,11 +1,13 @@
 //! The transport and the failure detector of one node, against the heartbeats of one peer.
 
-use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId, PeerHeader, ServerId};
+use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId, PeerHeader, RoomId, ServerId};
+use framelog_room::Host;
 
-use crate::NodeCounters;
+use crate::context::Context;
 use crate::failure_detector::FailureDetector;
 use crate::peer_message::{Condition, Echo, Heartbeat, PeerMessage};
 use crate::peer_transport::PeerTransport;
+use crate::{HistoryConfig, NodeConfig, NodeCounters};
 
 fn create_member(index: u16) -> Member {
     let (node_id, address) = (NodeId { server_id: ServerId(index.into()), thread_index: 0 }, ([127, 0, 0, 1], index));
@@ -79,4 +81,18 @@ fn a_link_to_a_seed_stays_open_for_a_late_introduction() {
     let link_id = PeerHeader::decode(transport.datagrams.get_mut(0).unwrap().1).unwrap().link_id;
     transport.remove_idle_links(3_000_000);
     assert_eq!(transport.find_link_address(link_id), Some(seed.peer_address));
+}
+
+#[test]
+fn a_thread_of_the_same_server_is_no_second_clock() {
+    let (local, mut sibling) = (create_member(1), create_member(3));
+    sibling.id.node_id = NodeId { thread_index: 1, ..local.id.node_id };
+    let key_ring = KeyRing::new([[7; 32]]).unwrap();
+    let (cluster, history) = (Default::default(), HistoryConfig::new("/history"));
+    let mut context = Context::new(&NodeConfig { local, key_ring, random_seed: [0; 32], cluster, history }, 0);
+    for (peer, expected_us) in [(create_member(2), Some(5)), (sibling, None)] {
+        let heartbeat = Heartbeat { clock_us: 5, ..create_heartbeat() };
+        context.detector.handle_heartbeat(0, &peer, &heartbeat, &mut context.counters);
+        assert_eq!(context.get_host(RoomId(1)).get_peer_clock_us(peer.id), expected_us);
+    }
 }

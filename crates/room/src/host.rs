@@ -58,7 +58,8 @@ pub trait Host: framelog_replication::Host {
         None
     }
 
-    /// Returns the low bits of the clock in the latest heartbeat of `peer_id`, unless that peer is suspected or local.
+    /// Returns the low bits of the clock in the latest heartbeat of `peer_id`, unless that peer is suspected, or is a
+    /// thread of this server and so has the same clock.
     fn get_peer_clock_us(&self, peer_id: MemberId) -> Option<u32>;
 
     /// Returns whether this node has, since its start, heard of most of the servers that its disk names.
