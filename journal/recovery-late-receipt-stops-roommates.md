@@ -10,4 +10,4 @@
 
 **Test.** `a_receipt_that_comes_after_a_recovery_does_not_stop_the_roommates` failed before.
 
-**Cost.** After such a recovery, players no longer protect the match from a memory snapshot.
+**Cost.** After such a recovery, players no longer protected the match from a memory snapshot, until [receipts got an epoch](memory-snapshot-after-a-recovery.md).

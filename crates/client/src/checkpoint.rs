@@ -6,6 +6,7 @@ use framelog_protocol::{AddressList, DecodeError, History, Reader, Receipt, Room
 const CHECKPOINT_VERSION: u8 = 4;
 const RECEIPT_FLAG: u8 = 1;
 const SNAPSHOT_FLAG: u8 = 2;
+const RECEIPT_EPOCH_FLAG: u8 = 4;
 
 /// A position in the confirmed history. With the game's state at that frame, a relaunched app continues from it.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -30,12 +31,16 @@ impl Checkpoint {
         let mut bytes = vec![CHECKPOINT_VERSION];
         bytes.write_u64(self.room_id.0);
         bytes.write_u8(
-            self.receipt.map_or(0, |_| RECEIPT_FLAG) | self.snapshot_state.as_ref().map_or(0, |_| SNAPSHOT_FLAG),
+            self.receipt.map_or(0, |receipt| RECEIPT_FLAG | if receipt.epoch > 0 { RECEIPT_EPOCH_FLAG } else { 0 })
+                | self.snapshot_state.as_ref().map_or(0, |_| SNAPSHOT_FLAG),
         );
-        if let Some(Receipt { length, hash, tag }) = self.receipt {
+        if let Some(Receipt { length, hash, tag, epoch }) = self.receipt {
             bytes.write_u32(length);
             bytes.write_u64(hash);
             bytes.write_u32(tag);
+            if epoch > 0 {
+                bytes.write_u64(epoch);
+            }
         }
         self.snapshot_state.iter().for_each(|state| bytes.write_prefixed(state));
         self.replica_addresses.encode(&mut bytes);
@@ -56,7 +61,12 @@ impl Checkpoint {
         let room_id = RoomId(reader.read_u64()?);
         let flags = if version >= 4 { reader.read_u8()? } else { 0 };
         let receipt = reader.read_if(flags & RECEIPT_FLAG != 0, |reader| {
-            Ok(Receipt { length: reader.read_u32()?, hash: reader.read_u64()?, tag: reader.read_u32()? })
+            Ok(Receipt {
+                length: reader.read_u32()?,
+                hash: reader.read_u64()?,
+                tag: reader.read_u32()?,
+                epoch: reader.read_if(flags & RECEIPT_EPOCH_FLAG != 0, Reader::read_u64)?.unwrap_or(0),
+            })
         })?;
         let snapshot_state = reader.read_if(flags & SNAPSHOT_FLAG != 0, Reader::read_prefixed)?.map(Box::from);
         let replica_addresses = reader.read_if(version >= 3, AddressList::decode)?.unwrap_or_default();

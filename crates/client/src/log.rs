@@ -183,9 +183,9 @@ impl ReceivedLog {
         let entry_count = split_entries(span.stream).take_while(Result::is_ok).count() as u32;
         let end_index = span.first_index.saturating_add(entry_count);
         if span.first_index <= old_length {
-            self.append_span(source, span, receipt_tag, settings, observer);
+            self.append_span((source, epoch), span, receipt_tag, settings, observer);
             while let Some(held) = self.held_spans.pop_connected_span(self.get_length()) {
-                self.append_span(held.source, &held.as_span(), held.receipt_tag, settings, observer);
+                self.append_span((held.source, epoch), &held.as_span(), held.receipt_tag, settings, observer);
             }
         } else {
             observer.on_gap_detected(source, end_index);
@@ -200,7 +200,7 @@ impl ReceivedLog {
     /// Appends the new entries of `span`, which starts within the log, if they continue its hash chain.
     fn append_span(
         &mut self,
-        source: SocketAddr,
+        (source, epoch): (SocketAddr, u64),
         span: &EntrySpan<'_>,
         receipt_tag: Option<u32>,
         settings: &RoomSettings,
@@ -218,7 +218,7 @@ impl ReceivedLog {
         }
         if end_index > length && hash as u32 == span.end_hash {
             if self.receipt.is_none_or(|receipt| receipt.length < end_index) {
-                self.receipt = receipt_tag.map(|tag| Receipt { length: end_index, hash, tag });
+                self.receipt = receipt_tag.map(|tag| Receipt { length: end_index, hash, tag, epoch });
             }
             for payload in split_entries(span.stream).flatten().skip((length - span.first_index) as usize) {
                 let Ok(is_frame) = apply_entry(&mut self.history, payload) else { break };

@@ -12,6 +12,8 @@ pub struct Receipt {
     /// The chain hash of the first `length` entries.
     pub hash: u64,
     pub tag: u32,
+    /// The epoch of the message that it came in, or 0 if that is unknown. The tag does not cover it.
+    pub epoch: u64,
 }
 
 #[inline]
@@ -30,7 +32,7 @@ impl KeyRing {
 
     /// Returns whether any secret of this ring has signed `receipt` for `room_id`.
     pub fn verify_receipt(&self, room_id: RoomId, receipt: Receipt) -> bool {
-        let Receipt { length, hash, tag } = receipt;
+        let Receipt { length, hash, tag, .. } = receipt;
         self.iter_keys().any(|keys| compute_tag(&keys.receipt_key, room_id, length, hash) == tag)
     }
 }
@@ -42,7 +44,7 @@ mod tests {
     #[test]
     fn a_receipt_holds_for_one_prefix_of_one_room_while_its_secret_is_on_the_ring() {
         let create_ring = |bytes: &[u8]| KeyRing::new(bytes.iter().map(|byte| [*byte; 16])).unwrap();
-        let receipt = Receipt { length: 5, hash: 9, tag: create_ring(&[1]).sign_receipt(RoomId(7), 5, 9) };
+        let receipt = Receipt { length: 5, hash: 9, tag: create_ring(&[1]).sign_receipt(RoomId(7), 5, 9), epoch: 0 };
         let ring = create_ring(&[2, 1]);
         assert!(ring.verify_receipt(RoomId(7), receipt));
         assert!(!ring.verify_receipt(RoomId(8), receipt));

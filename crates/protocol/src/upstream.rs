@@ -8,7 +8,7 @@
 mod steady;
 
 use crate::codec::combine_flags;
-use crate::{DecodeError, GapReport, InputRuns, MAX_LOSS_RUN_LENGTH, Reader, Writer};
+use crate::{DecodeError, GapReport, InputRuns, MAX_LOSS_RUN_LENGTH, Reader, Receipt, Writer};
 
 /// The message has the form of [`steady`], and no other flags.
 const IS_STEADY: u32 = 1;
@@ -36,6 +36,8 @@ const HAS_RECEIPT: u32 = 1 << 25;
 const LEASE_STATUS_SHIFT: u32 = 26;
 const STEADY_FLAGS: u32 = WANTS_ENTRIES | IS_PLAYING | HAS_INPUTS;
 const LINK_STATE_FLAGS: u32 = WANTS_DUPLICATES | (MAX_LOSS_RUN_LENGTH as u32) << LOSS_RUN_LENGTH_SHIFT;
+/// Set in the nonce of a [`Witness`] that no replica has requested. The other bits are [`Receipt::epoch`].
+const UNREQUESTED_NONCE_FLAG: u64 = 1 << 63;
 
 /// The fields of an [`Upstream`] that seldom change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -73,7 +75,8 @@ impl ChecksumBatch<'_> {
 /// A client's report of its history, in answer to `Downstream::witness_request`, or while its stream is interrupted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Witness {
-    /// The epoch that the request named, which is unique to one recovery attempt, or 0 without a request.
+    /// The epoch that the request named, which is unique to one recovery attempt. Without a request, see
+    /// [`Upstream::set_unrequested_receipt`].
     pub nonce: u64,
     /// The length that `hash` is of. A server finds a hash by its length only, because old entries are on its disk.
     pub length: u32,
@@ -129,7 +132,7 @@ pub struct Upstream<'a> {
     /// The latest `Downstream::path_challenge`, sent at once and until a message without a challenge arrives.
     pub path_response: Option<u32>,
     pub witness: Option<Witness>,
-    /// The tag of the [`Receipt`](crate::Receipt) for the prefix that `witness` reports.
+    /// The tag of the [`Receipt`] for the prefix that `witness` reports.
     pub receipt_tag: Option<u32>,
     /// It is sent only with `witness`.
     pub lease_status: LeaseStatus,
@@ -158,6 +161,18 @@ impl<'a> Upstream<'a> {
     #[inline]
     pub fn is_standby_copy(&self) -> bool {
         self.inputs.is_some() && !self.wants_entries
+    }
+
+    /// Reports `receipt` with its epoch, under a nonce that answers no request.
+    pub fn set_unrequested_receipt(&mut self, Receipt { length, hash, tag, epoch }: Receipt) {
+        self.witness = Some(Witness { nonce: UNREQUESTED_NONCE_FLAG | epoch, length, hash });
+        self.receipt_tag = Some(tag);
+    }
+
+    /// Returns the receipt for `witness`. Only an unrequested one has its epoch.
+    pub fn get_receipt(&self) -> Option<Receipt> {
+        let (Witness { nonce, length, hash }, tag) = self.witness.zip(self.receipt_tag)?;
+        Some(Receipt { length, hash, tag, epoch: nonce.saturating_sub(UNREQUESTED_NONCE_FLAG) })
     }
 
     #[inline]

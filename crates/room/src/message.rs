@@ -235,10 +235,11 @@ impl<'a> RoomMessage<'a> {
                 writer.write_bytes(&VOTER_LEASE_HEADER);
                 writer.write_varint(epoch);
             }
-            Self::ProvenPrefix(ProvenPrefix { length, chain_hash }) => {
+            Self::ProvenPrefix(ProvenPrefix { length, chain_hash, epoch }) => {
                 writer.write_bytes(&PROVEN_PREFIX_HEADER);
                 writer.write_varint(length);
                 writer.write_u64(chain_hash);
+                writer.write_varint(epoch);
             }
             Self::TakeoverRequest(ClientKind::Player) => writer.write_u8(8),
             Self::TakeoverRequest(ClientKind::Spectator) => writer.write_u8(9),
@@ -274,6 +275,7 @@ impl<'a> RoomMessage<'a> {
             return Ok(Self::ProvenPrefix(ProvenPrefix {
                 length: reader.read_varint()?,
                 chain_hash: reader.read_u64()?,
+                epoch: reader.read_varint()?,
             }));
         }
         if let Some(mut reader) = bytes.strip_prefix(&WITNESS_REQUEST_HEADER).map(Reader::new) {

@@ -12,9 +12,7 @@ mod voter_lease;
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use framelog_protocol::{
-    Feature, History, LeaseStatus, RECONNECT_WINDOW_MS, Receipt, Refusal, SeatSet, Upstream, Witness,
-};
+use framelog_protocol::{Feature, History, LeaseStatus, RECONNECT_WINDOW_MS, Refusal, SeatSet, Upstream, Witness};
 use framelog_replication::{HistoryCheck, Log, Replica, WitnessOutcome, WitnessReport};
 
 use self::check_notices::CheckNotices;
@@ -222,7 +220,7 @@ impl Recovery {
         let report = WitnessReport { length, chain_hash: hash, highest_epoch: upstream.epoch };
         let (Sender { seats, session_id, .. }, log) = (sender, replica.get_log());
         let Ok(history) = committed.decode_log(log) else { return false };
-        let is_verified = upstream.receipt_tag.is_some_and(|tag| host.verify_receipt(Receipt { length, hash, tag }));
+        let is_verified = upstream.get_receipt().is_some_and(|receipt| host.verify_receipt(receipt));
         let claim_status = match sender.get_refusal(&history) {
             _ if !history.get_creation().seat_groups.contains(&seats) => return false,
             _ if sender.is_holder(&history) => ClaimStatus::Holder,

@@ -417,10 +417,8 @@ impl Connections {
                 || (is_primary_silent && ((is_primary && !round.has_narrow_uplink) || unreached_us >= HEDGE_TO_ALL_US))
                 || link.path_challenge.is_some();
             // The replica may have lost entries without knowing it. The receipt mostly replaces padding.
-            if let Some(Receipt { length, hash, tag }) =
-                round.receipt.filter(|_| is_padded && message.witness.is_none())
-            {
-                (message.witness, message.receipt_tag) = (Some(Witness { nonce: 0, length, hash }), Some(tag));
+            if let Some(receipt) = round.receipt.filter(|_| is_padded && message.witness.is_none()) {
+                message.set_unrequested_receipt(receipt);
             }
             let padded_bytes =
                 if is_padded { link.take_padded_size(now_us, &message, &self.token.settings) } else { 0 };

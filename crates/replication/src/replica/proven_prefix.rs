@@ -9,15 +9,17 @@ use crate::Host;
 pub struct ProvenPrefix {
     pub length: u32,
     pub chain_hash: u64,
+    /// The committed epoch of the replica that sent the prefix to the player, or 0 if that is unknown.
+    pub epoch: u64,
 }
 
 impl Replica {
-    /// Returns whether the log lacks `prefix`, and has not yet committed other entries up to its end. After a recovery from
-    /// restarts it returns false, because `prefix` may be of a history that the room has already left.
+    /// Returns whether the log lacks `prefix`, and has not yet committed other entries up to its end. It returns false for
+    /// a `prefix` from before a committed recovery from restarts, which may be of a history that the room has already left.
     pub fn lacks_prefix(&self, prefix: ProvenPrefix) -> bool {
         prefix.length > self.commit_length
             && self.log.get_hash(prefix.length) != Some(prefix.chain_hash)
-            && self.get_restart_epoch(self.commit_length) == 0
+            && !self.is_obsolete_log(prefix.epoch)
     }
 
     /// Takes in that `prefix` is committed. A leader that lacks it steps down.

@@ -39,7 +39,7 @@ impl Default for Player {
 
 impl Player {
     pub fn get_prefix(&self) -> ProvenPrefix {
-        ProvenPrefix { length: self.length, chain_hash: self.chain_hash }
+        ProvenPrefix { length: self.length, chain_hash: self.chain_hash, epoch: self.history_epoch }
     }
 
     pub fn can_receive(&self, replica: &Replica) -> bool {

@@ -1,6 +1,6 @@
 //! The receipts that players send unasked while their streams are interrupted. See `journal/memory-snapshots.md`.
 
-use framelog_protocol::{Member, Receipt, SeatSet, Upstream, Witness};
+use framelog_protocol::{Member, SeatSet, Upstream};
 use framelog_replication::ProvenPrefix;
 
 use super::Room;
@@ -19,12 +19,13 @@ pub(super) struct ReceiptLimits {
 impl Room {
     /// Takes in the receipt in `upstream`, if the log lacks its prefix.
     pub(super) fn handle_receipt(&mut self, now_us: u64, seats: SeatSet, upstream: &Upstream, host: &mut impl Host) {
-        let Some((Witness { length, hash, .. }, tag)) = upstream.witness.zip(upstream.receipt_tag) else { return };
-        let (prefix, limits) = (ProvenPrefix { length, chain_hash: hash }, &mut self.cold.receipt_limits);
+        let Some(receipt) = upstream.get_receipt() else { return };
+        let prefix = ProvenPrefix { length: receipt.length, chain_hash: receipt.hash, epoch: receipt.epoch };
+        let limits = &mut self.cold.receipt_limits;
         if !self.replica.lacks_prefix(prefix) || seats.is_subset(limits.ignored_seats) {
             return;
         }
-        if !host.verify_receipt(Receipt { length, hash, tag }) {
+        if !host.verify_receipt(receipt) {
             limits.ignored_seats.0 |= seats.0;
             return;
         }
