@@ -255,6 +255,24 @@ fn a_connected_second_device_objects_to_three_old_disks_that_its_predecessor_con
     }
 }
 
+/// Outside the fault model: three disks are damaged.
+#[test]
+#[should_panic(expected = "the room continued from a log that lacks served entries")]
+fn known_issue_a_second_device_that_is_offline_for_2_s_objects_to_three_old_disks() {
+    let mut game = Match::new(SETTINGS);
+    game.set_links_up(false);
+    game.world.run_for_ms(100);
+    let batch_counts = [0, 1, 2].map(|node| game.world.get_batch_count(node));
+    let index = game.play_new_session(&game.world.get_token(0));
+    (0..3).for_each(|node| game.world.restart_node_with_old_disk(node, batch_counts[node]));
+    game.set_links_up(true);
+    game.world.players[index].set_link_up(false);
+    game.world.run_for_ms(2000);
+    game.set_links_up(true);
+    game.world.run_for_ms(3000);
+    game.assert_paused();
+}
+
 #[test]
 fn a_receipt_that_comes_after_a_recovery_does_not_stop_the_roommates() {
     let mut game = Match::new(SETTINGS.with_reconnect_window_ms(60_000));

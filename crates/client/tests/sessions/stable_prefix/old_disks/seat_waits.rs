@@ -327,3 +327,36 @@ fn known_issue_two_servers_that_keep_crashing_do_not_restart_the_wait() {
     }
     assert!(world.players[1].get_confirmed_frame_count() > frame_count, "the room is still paused after 66 s");
 }
+
+/// Relaunches the app of seat 0, and cuts the power `delay_ms` later. Only the leader and the follower return.
+fn assert_two_servers_recover_after_relaunch(mut game: Match, delay_ms: u64) {
+    let world = &mut game.world;
+    world.players[0] = Player::new(2, &world.get_token(0), SessionConfig::default(), None, world.now_us);
+    world.run_for_ms(delay_ms);
+    world.is_running = [false; 3];
+    world.run_for_ms(1000);
+    for node in [game.leader, game.follower] {
+        world.restart_node(node);
+        world.is_running[node] = true;
+    }
+    world.run_for_ms(3000);
+    world.measure_for_ms(1000);
+    assert!(world.players[0].stats.confirmed_frame_count > 30, "the room is paused for delay_ms = {delay_ms}");
+}
+
+#[test]
+fn an_app_that_was_relaunched_two_round_trips_before_a_power_loss_testifies_to_two_servers() {
+    for is_server_down in [false, true] {
+        let mut game = Match::new(SETTINGS);
+        is_server_down.then(|| game.stop_lagging_node());
+        assert_two_servers_recover_after_relaunch(game, 40);
+    }
+}
+
+#[test]
+#[should_panic(expected = "the room is paused for delay_ms = 3000")]
+fn known_issue_the_only_player_testifies_to_two_servers_after_a_relaunch_while_the_third_is_down() {
+    let mut game = Match::new(SETTINGS.with_seat_count(1));
+    game.stop_lagging_node();
+    assert_two_servers_recover_after_relaunch(game, 3000);
+}
