@@ -10,4 +10,4 @@
 
 **Test.** `a_room_whose_players_are_all_connected_recovers_without_the_rest_of_its_cluster` failed before.
 
-**Cost.** Former members still resume if every token has a session that has been cut off since before the move.
+**Cost.** Former members still resume if every token has [a session that has been cut off since before the move](former-members-trust-relaunched-apps.md).

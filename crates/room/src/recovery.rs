@@ -327,8 +327,9 @@ impl Recovery {
                 // All three disks may be old, and a session that they do not name may still be connecting.
                 false => deadline_us.min(start_us + HISTORY_CHECK_TIMEOUT_US),
             };
-            let cluster_deadline_us =
-                if verdicts.contains(&Verdict::Silent) { self.update_cluster_deadline(now_us, host) } else { 0 };
+            let needs_cluster = verdicts.contains(&Verdict::Silent)
+                || !(is_end_final || self.has_reports_of_all_holders(epoch, history));
+            let cluster_deadline_us = if needs_cluster { self.update_cluster_deadline(now_us, host) } else { 0 };
             self.is_cluster_awaited = (deadline_us..cluster_deadline_us).contains(&now_us);
             let deadline_us = deadline_us.max(cluster_deadline_us);
             if now_us >= deadline_us || verdicts.contains(&Verdict::VerifiedMismatch) {
@@ -379,6 +380,17 @@ impl Recovery {
         };
         let verdict = self.history_reports.iter().filter(is_usable).filter_map(judge_report).max();
         verdict.unwrap_or(if may_have_player(committed, seats) { Verdict::Silent } else { Verdict::Abstention })
+    }
+
+    /// Returns whether every token that may have a player has reported from the session that the log names. Any other
+    /// session may have started since the room moved to other servers, and so know nothing of that.
+    fn has_reports_of_all_holders(&self, epoch: u64, committed: &History) -> bool {
+        let has_holder_report = |seats: SeatSet| {
+            let mut reports = self.history_reports.iter().filter(|stored| stored.epoch == epoch);
+            reports.any(|stored| (stored.sender.seats, stored.claim_status) == (seats, ClaimStatus::Holder))
+        };
+        let mut groups = committed.get_creation().seat_groups.iter();
+        groups.all(|&seats| !may_have_player(committed, seats) || has_holder_report(seats))
     }
 
     /// Returns when the wait for absent players ends.

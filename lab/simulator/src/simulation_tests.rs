@@ -23,6 +23,16 @@ const SMALL_ROOM: &str = "players = 1, tick_hz = 10, input_bytes = 1, input_chan
 
 /// Boots a cluster in three zones, with one spare server. `room_class` has the fields of a TOML table.
 fn start_cluster(server_count: usize, room_count: usize, room_class: &str) -> Simulation {
+    start_edited_cluster(server_count, room_count, room_class, |_| {})
+}
+
+/// Like [`start_cluster`], and passes the scenario to `edit` first.
+fn start_edited_cluster(
+    server_count: usize,
+    room_count: usize,
+    room_class: &str,
+    edit: impl FnOnce(&mut Scenario),
+) -> Simulation {
     let text = format!(
         r#"
         schema_version = 1
@@ -38,7 +48,9 @@ fn start_cluster(server_count: usize, room_count: usize, room_class: &str) -> Si
         profiles.probe.base_rtt_ms = 20
         "#
     );
-    let scenario = Arc::new(Scenario::parse(&text).unwrap());
+    let mut scenario = Scenario::parse(&text).unwrap();
+    edit(&mut scenario);
+    let scenario = Arc::new(scenario);
     let (size, settings) = (scenario.size.single_machine, ServerSettings::new(server_count));
     let mut simulation = Simulation::new(scenario, size, &vec![1; server_count + 1], settings, None).unwrap();
     simulation.boot_cluster(SECOND_US);
