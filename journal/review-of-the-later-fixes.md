@@ -5,11 +5,11 @@ One is weaker: in `a_zone_that_is_cut_off…stops_no_key` the lost zone need not
 
 ## Exclusions that are wider than their proofs
 
-| Part of the row | Why the proof does not cover it |
-|---|---|
-| A memory snapshot in a match that has recovered before | A connected player has a receipt, which only lacks an epoch |
-| 750 ms for a session that no log names | Nothing in the brief requires progress that soon |
-| Former members that hear a session of every token | The proof covers only hearing of most servers |
+| Part of the row | Why the proof does not cover it | Outcome |
+|---|---|---|
+| A memory snapshot in a match that has recovered before | A connected player has a receipt, which only lacks an epoch | [Fixed](memory-snapshot-after-a-recovery.md) |
+| 750 ms for a session that no log names | Nothing in the brief requires progress that soon | [Open, with a test](recovery-three-old-disks-outrun-second-device.md) |
+| Former members that hear a session of every token | The proof covers only hearing of most servers | [Fixed for new sessions](former-members-trust-relaunched-apps.md). The rest has a test |
 
 ## Open, without a test that is expected to fail
 
