@@ -1,6 +1,7 @@
 //! What spectators, the room API and new sessions may see while a recovery could still discard it.
 
 mod closures;
+mod leases;
 mod old_disks;
 
 use framelog_client::{Event, SessionConfig, SessionState};

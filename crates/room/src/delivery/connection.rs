@@ -36,8 +36,10 @@ const TRANSFER_BURST_COUNT: u64 = 600;
 const BUDGET_RETRY_US: u64 = 4000;
 /// The bytes of a typical datagram that are not entries. An unvalidated path's credit must cover them too.
 const DOWNSTREAM_OVERHEAD_BYTES: usize = 44;
-/// A lost upstream datagram or a takeover is reported in this many messages, in case some of them are lost too.
+/// A lost upstream datagram is reported in this many messages, in case some of them are lost too.
 const LOSS_REPORT_COUNT: u8 = 3;
+/// A takeover is reported in at most this many messages, so that its 16-bit sequence cannot name a later datagram.
+const MAX_TAKEOVER_REPORT_COUNT: u8 = 128;
 /// A connected client causes a timing report more often, even if two of its probes are lost.
 const MAX_TIMING_GAP_US: u64 = 400_000;
 /// A client that lacks more entries is catching up, and a second stream would only congest its link.
@@ -519,12 +521,16 @@ impl Connection {
     fn take_takeover_sequence(&mut self, role: ReplicaRole, span_end: Option<u32>, replica: &Replica) -> Option<u16> {
         if role == ReplicaRole::Leaderless && !self.is_spectator() {
             self.cold.takeover_sequence = self.channel.get_highest_received_sequence() as u16;
-            self.takeover_report_count = LOSS_REPORT_COUNT;
+            self.takeover_report_count = MAX_TAKEOVER_REPORT_COUNT;
         }
         // A player with one of this leader's entries has all that its predecessors released.
         let is_own_entry = |length| replica.get_log().get_ballot(length) == replica.get_ballot();
         let is_due =
             self.takeover_report_count > 0 && replica.is_current_leader() && span_end.is_some_and(is_own_entry);
+        // A player ignores the report in a span behind a gap, so it is repeated until shortly after the gap is closed.
+        if is_due && is_own_entry(self.window.get_acknowledged_length()) {
+            self.takeover_report_count = self.takeover_report_count.min(LOSS_REPORT_COUNT);
+        }
         self.takeover_report_count -= u8::from(is_due);
         is_due.then_some(self.cold.takeover_sequence)
     }
