@@ -77,6 +77,8 @@ pub(crate) struct NodeThread {
     /// The first batch of this boot.
     first_sequence: Option<u64>,
     has_unreported_sync: bool,
+    /// The node's clock at its latest turn.
+    local_us: u64,
     batch: Vec<u8>,
 }
 
@@ -103,6 +105,7 @@ impl NodeThread {
             client_datagrams: DatagramQueue::default(),
             first_sequence: None,
             has_unreported_sync: false,
+            local_us,
             batch: Vec::new(),
         }
     }
@@ -135,6 +138,8 @@ impl NodeThread {
 
     /// Passes the queued input to the node and runs its timers. Returns whether input is left for the next turn.
     pub fn handle_input(&mut self, local_us: u64, work: &mut Work) -> bool {
+        let previous_us = std::mem::replace(&mut self.local_us, local_us);
+        assert!(local_us >= previous_us, "the node's clock ran backwards, from {previous_us} to {local_us} µs");
         let queued_datagrams = self.peer_socket.datagrams.iter().chain(&self.client_socket.datagrams);
         queued_datagrams.take(MAX_CLIENT_DATAGRAMS_PER_TURN).for_each(|datagram| prefetch(&*datagram.payload));
         while let Some(mut datagram) = self.peer_socket.pop_datagram(work) {

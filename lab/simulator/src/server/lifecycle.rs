@@ -73,6 +73,8 @@ impl Server {
         match action {
             // The process has just exited by itself, and the fault plan has yet to hear of it.
             ServerAction::Pause { .. } | ServerAction::Terminate if self.threads.is_empty() => {}
+            // The fault plan restarts a server after an unplanned exit, and a test may have done so already, or do so later.
+            ServerAction::Start { .. } if !self.threads.is_empty() => {}
             ServerAction::Start { disk } => {
                 self.prepare_disk(disk);
                 self.start_process(network, now_us);
