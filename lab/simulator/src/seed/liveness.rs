@@ -17,6 +17,8 @@ const WIPE_OBSERVATION_US: u64 = 1_500_000;
 const MIN_REMAINING_US: u64 = 500_000;
 const CATCH_UP_TIMEOUT_US: u64 = 10_000_000;
 const FINISH_TIMEOUT_US: u64 = 30_000_000;
+/// A room that has missed a deadline is observed for this much longer, which covers a recovery's wait for players.
+const LATE_OBSERVATION_US: u64 = 25_000_000;
 
 impl Simulation {
     /// Runs until `is_satisfied` has held for each room that is live now, or the room has ended. Returns the time taken.
@@ -48,16 +50,38 @@ impl Simulation {
                 let is_exempt = is_dormant && self.now_us >= start_us + timeout_us;
                 !(rooms[room_id].has_ended || is_exempt || is_satisfied(self, *room_id, *length))
             });
-            let Some(&(room_id, _, since_us)) = waiting_rooms.iter().min_by_key(|(.., since_us)| *since_us) else {
+            let Some(&(room_id, length, since_us)) = waiting_rooms.iter().min_by_key(|(.., since_us)| *since_us) else {
                 return Ok(self.now_us - start_us);
             };
             if self.now_us >= since_us + timeout_us {
                 let (timeout_s, start_s) = (timeout_us as f64 / 1e6, since_us as f64 / 1e6);
                 let replicas = self.describe_room(room_id);
-                return Err(format!("{problem} within {timeout_s} s from {start_s:.3}: room {room_id}{replicas}"));
+                let outcome =
+                    self.observe_late_room(room_id, since_us, |simulation| is_satisfied(simulation, room_id, length))?;
+                return Err(format!(
+                    "{problem} within {timeout_s} s from {start_s:.3}: room {room_id}, {outcome}{replicas}"
+                ));
             }
             self.run_checked(self.now_us + POLL_INTERVAL_US)?;
         }
+    }
+
+    /// Runs on after a missed deadline, and describes whether the room is late or stuck. The seed fails in both cases.
+    fn observe_late_room(
+        &mut self,
+        room_id: RoomId,
+        since_us: u64,
+        is_satisfied: impl Fn(&Self) -> bool,
+    ) -> Result<String, String> {
+        let cause = if self.is_awaiting_absent_seat(room_id) { " in a recovery's wait for players" } else { "" };
+        let end_us = self.now_us + LATE_OBSERVATION_US;
+        let is_done =
+            |simulation: &Self| simulation.get_invariants().rooms[&room_id].has_ended || is_satisfied(simulation);
+        while self.now_us < end_us && !is_done(self) {
+            self.run_checked(self.now_us + POLL_INTERVAL_US)?;
+        }
+        let state = if is_done(self) { "late" } else { "stuck" };
+        Ok(format!("{state}{cause} for {:.1} s", (self.now_us - since_us) as f64 / 1e6))
     }
 
     /// Returns how long the slowest room takes to confirm a frame, or to have a leader if its match has not started.
