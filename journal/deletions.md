@@ -14,6 +14,7 @@ This list was made to find the rest. The standard is that of a commit: what one 
 | A whole log | An ended room expires | Only the local record did. Now another node has acknowledged one too | [Fixed](api-low-disk-drops-unarchived-log.md) |
 | A whole log | A peer's ended tombstone | Nothing did. Now the local record is stored | Fixed there |
 | A whole log | 15 minutes without a leader | Nothing did. Now all members have answered for that long | [Fixed](storage-given-up-replica-vetoes-intact-logs.md) |
+| A whole log | `is_log_obsolete` | The boots of all other members still run, and have nothing of the room | [Argued there](deleted-room-returns-with-a-crashed-server.md) |
 | An ended room's log | A removed thread's snapshot | Nothing did. Now its record is stored first | [Fixed](archive-fewer-threads-drop-unarchived-rooms.md) |
 | Retired history files | `RetiredFiles::advance` | Three voters have the prefix, or this voter has, or the room has an ended tombstone, which now implies two records | Sound |
 | Retired history files | The tombstone expires | Only a timer did. Now every successor runs or has departed, and none depends on the files | [Fixed](removed-tails.md) |

@@ -22,4 +22,4 @@ The replica stayed for 15 minutes. The answers that it gets are those of a live 
 **A failed attempt** (ade287e). A room cannot have expired unless the replica was out of contact for longer than the retention. So each run measured its downtime, and discarded a replica at once
 after such an absence, if every member had answered and none had a log. That [lost live matches](placement-missed-expiry-discards-best-log.md), and was undone.
 
-**Not fixed.** `known_issue_a_crashed_server_discards_the_replicas_of_expired_rooms` shows it. The table's last row is left to try.
+**Fixed** if the other members [have kept running](deleted-room-returns-with-a-crashed-server.md), and **not fixed** otherwise. `known_issue_a_crashed_server_discards_the_replicas_of_expired_rooms` shows it. The table's last row is left to try.

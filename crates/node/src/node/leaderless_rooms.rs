@@ -64,26 +64,35 @@ impl Node {
     pub(super) fn retire_finished_rooms(&mut self) {
         let mut obsolete_ids = self.take_obsolete_drained_rooms();
         while let Some(room_id) = obsolete_ids.pop().or_else(|| self.cluster.poll_archived_room()) {
-            if let Some(index) = self.rooms.find_index(room_id)
-                && self.rooms.get_room(index).is_some_and(|room| self.is_stuck_without_leader(room))
-            {
-                tracing::debug!(room = %room_id, "discarding a replica of a room that has gone on without it");
-                self.history.retain_entries(room_id, &mut self.context, &mut self.rooms);
-                self.cluster.mark_room_changed(room_id);
-                self.rooms.retire(&mut self.context, index);
-            }
+            self.discard_stuck_replica(room_id);
         }
         if self.context.now_us < self.leaderless_searches.next_search_us {
             return;
         }
         let slots = self.rooms.iter().filter(|slot| self.is_stuck_without_leader(&slot.room));
-        let room_ids = Vec::from_iter(slots.map(|slot| slot.room_id));
+        let (mut room_ids, local_id) = (Vec::new(), self.context.get_local().id.node_id);
+        for slot in slots {
+            let is_obsolete = slot.room.get_replica().is_log_obsolete(local_id);
+            if is_obsolete { &mut obsolete_ids } else { &mut room_ids }.push(slot.room_id);
+        }
+        obsolete_ids.into_iter().for_each(|room_id| self.discard_stuck_replica(room_id));
         let searches = &mut self.leaderless_searches;
         let batch = room_ids.chunks(MAX_SEARCH_COUNT).nth(searches.batch_index).unwrap_or_default();
         batch.iter().for_each(|room_id| self.cluster.locate_room(*room_id));
         let has_more = (searches.batch_index + 1) * MAX_SEARCH_COUNT < room_ids.len();
         searches.batch_index = if has_more { searches.batch_index + 1 } else { 0 };
         searches.next_search_us = self.context.now_us + if has_more { BATCH_INTERVAL_US } else { SEARCH_INTERVAL_US };
+    }
+
+    fn discard_stuck_replica(&mut self, room_id: RoomId) {
+        if let Some(index) = self.rooms.find_index(room_id)
+            && self.rooms.get_room(index).is_some_and(|room| self.is_stuck_without_leader(room))
+        {
+            tracing::debug!(room = %room_id, "discarding a replica of a room that has gone on without it");
+            self.history.retain_entries(room_id, &mut self.context, &mut self.rooms);
+            self.cluster.mark_room_changed(room_id);
+            self.rooms.retire(&mut self.context, index);
+        }
     }
 
     fn is_stuck_without_leader(&self, room: &Room) -> bool {

@@ -302,6 +302,22 @@ impl Replica {
         node_ids().any(&has_departed) && node_ids().all(|node_id| has_departed(node_id) || is_empty(node_id))
     }
 
+    /// Returns whether no disk can have a second log to recover with: each other member has answered that it has nothing
+    /// of the room, from the boot that the configuration names. Any later boot might run on the wrong volume.
+    pub fn is_log_obsolete(&self, local_id: NodeId) -> bool {
+        let has_no_state = |member: &Member| {
+            self.get_answers().iter().any(|Answer { member: sender, status, .. }| {
+                sender.id == member.id
+                    && status.position.length == 0
+                    && !status.has_joined
+                    && status.committed_nodes.is_none()
+            })
+        };
+        self.get_recoverability() == Some(Recoverability::Unrecoverable)
+            && self.log.get_length() > 0
+            && self.get_members().filter(|member| member.id.node_id != local_id).all(has_no_state)
+    }
+
     /// Returns `None` while this replica has a leader.
     pub fn get_recoverability(&self) -> Option<Recoverability> {
         if let RoleState::Candidate(candidate) = &self.role { Some(candidate.recoverability) } else { None }

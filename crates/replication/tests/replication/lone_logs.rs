@@ -157,3 +157,76 @@ fn a_restarted_node_has_the_last_log_if_one_member_has_departed_and_the_other_is
         assert!(!replica.is_last_log(local_id, |_| false));
     }
 }
+
+/// What happens to a member while node 0 is cut off.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum MemberFate {
+    KeepsLog,
+    RestartsWithLog,
+    /// Its disk may return with the log, here and in the next case.
+    RestartsOnEmptyVolume,
+    DeletesTombstoneOnEmptyVolume,
+    DeletesTombstone,
+    DeletesTombstoneAndRestarts,
+    StaysSilent,
+}
+
+#[test]
+fn a_log_is_obsolete_only_if_the_boots_of_both_other_members_have_deleted_the_room() {
+    use MemberFate::*;
+    const FATES: [MemberFate; 7] = [
+        KeepsLog,
+        RestartsWithLog,
+        RestartsOnEmptyVolume,
+        DeletesTombstoneOnEmptyVolume,
+        DeletesTombstone,
+        DeletesTombstoneAndRestarts,
+        StaysSilent,
+    ];
+    let all_fates = FATES.into_iter().flat_map(|first| FATES.map(|second| [first, second]));
+    for (fates, is_restarted) in all_fates.flat_map(|fates| [(fates, false), (fates, true)]) {
+        let mut simulation = Simulation::start(3);
+        simulation.play_frames(10);
+        simulation.is_player_connected = false;
+        (0..3).for_each(|index| simulation.isolate(index));
+        simulation.run_for(500);
+        for (index, fate) in (1..).zip(fates) {
+            if matches!(fate, RestartsOnEmptyVolume | DeletesTombstoneOnEmptyVolume) {
+                simulation.restart(index, 0);
+            }
+            if matches!(fate, DeletesTombstoneOnEmptyVolume | DeletesTombstone | DeletesTombstoneAndRestarts) {
+                delete_tombstone(&mut simulation, index, CREATION_TIME);
+            }
+            if matches!(fate, RestartsWithLog | DeletesTombstoneAndRestarts) {
+                simulation.cut_power(index);
+            }
+        }
+        if is_restarted {
+            simulation.cut_power(0);
+        }
+        (0..3).for_each(|index| simulation.reconnect(index));
+        (1..).zip(fates).filter(|(_, fate)| *fate == StaysSilent).for_each(|(index, _)| simulation.isolate(index));
+        let local_id = simulation.world.get_node(0).host.local.id.node_id;
+        let mut was_obsolete = false;
+        for _ in 0..300 {
+            simulation.run_for(10);
+            was_obsolete |= simulation.get_replica(0).is_log_obsolete(local_id);
+        }
+        assert_eq!(was_obsolete, fates == [DeletesTombstone; 2], "fates = {fates:?}, is_restarted = {is_restarted}");
+    }
+}
+
+#[test]
+fn a_log_is_not_obsolete_if_the_other_members_never_received_the_room() {
+    let mut simulation = Simulation::new(3, 0);
+    simulation.isolate(0);
+    simulation.run_for(500);
+    simulation.cut_power(0);
+    simulation.reconnect(0);
+    let local_id = simulation.world.get_node(0).host.local.id.node_id;
+    for _ in 0..300 {
+        simulation.run_for(10);
+        assert!(!simulation.get_replica(0).is_log_obsolete(local_id));
+    }
+    simulation.wait_until_settled();
+}

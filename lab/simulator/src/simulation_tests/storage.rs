@@ -233,6 +233,23 @@ fn known_issue_a_crashed_server_discards_the_replicas_of_expired_rooms() {
 }
 
 #[test]
+fn a_crashed_server_discards_the_replicas_that_the_running_members_have_deleted() {
+    let mut simulation = start_cluster(3, 2, &format!("{SMALL_ROOM}, match_length_s = 30, start_at_warmup = true"));
+    simulation.run_for_s(3);
+    let room_ids = simulation.list_room_ids(2);
+    simulation.execute_action(2, ServerAction::Kill);
+    // The tombstones last for 30 minutes, and the records for an hour.
+    simulation.run_for_s(3700);
+    simulation.start_server(2, DiskState::Intact);
+    simulation.run_for_s(1);
+    let has_replica =
+        |simulation: &Simulation| simulation.list_room_ids(2).iter().any(|room_id| room_ids.contains(room_id));
+    assert!(has_replica(&simulation));
+    simulation.run_for_s(10);
+    assert!(!has_replica(&simulation), "an expired room is paused");
+}
+
+#[test]
 fn a_full_stop_shorter_than_the_retention_discards_no_log_beside_two_empty_disks() {
     check_log_survives_full_stop(50, 2);
 }
