@@ -145,6 +145,11 @@ impl Archive {
         self.write_queue.get_header(room_id).is_some()
     }
 
+    /// Returns whether a write has just failed for lack of space.
+    pub fn is_disk_full(&self) -> bool {
+        self.store.is_full()
+    }
+
     /// Returns whether the room is archived here, and no other node has acknowledged a copy.
     pub fn is_only_copy(&self, room_id: RoomId) -> bool {
         self.tracker.get_holders(room_id).is_some_and(|holders| {

@@ -148,7 +148,11 @@ fn retire_thread(
          the earlier thread count and stop with SIGTERM, which hands them to other servers",
         directory.get_wal_path().display()
     );
-    let clock_lag_s = directory.move_replays(thread_index, successor_index)?;
+    let clock_lag_s = retry_while_disk_is_full(|| {
+        directory.move_replays(thread_index, successor_index).with_context(|| {
+            format!("--threads is {thread_count}, but the replays of thread {thread_index} cannot be moved")
+        })
+    })?;
     let delete_history_files = |node: &Node| {
         node.delete_history_files(&*directory.get_file_system(), has_drained).with_context(|| {
             format!("cannot delete the files in {}", directory.get_history_path(thread_index).display())
@@ -177,7 +181,7 @@ fn retire_thread(
             );
         }
     }
-    if let Err(room_id) = node.archive_ended_rooms(now_us, &*file_system) {
+    if let Err(room_id) = node.archive_ended_rooms(now_us, &*file_system, std::thread::sleep) {
         bail!(
             "--threads is {thread_count}, but the ended room {room_id} of thread {thread_index} cannot be archived in \
              {}: start with the earlier thread count, and stop with SIGTERM once the server is ready",

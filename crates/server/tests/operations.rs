@@ -5,7 +5,10 @@ mod common;
 use std::process::Command;
 use std::sync::Arc;
 
-use common::{CLUSTER_SECRET, TestServer, build_options, play_frames, play_until, start_cluster, wait_until};
+use common::{
+    CLUSTER_SECRET, TestServer, build_options, get_thread_metrics, play_frames, play_until, start_cluster,
+    start_cluster_with_ended_rooms, wait_until,
+};
 use framelog_fs::{FileSystem, MemoryFileSystem};
 use framelog_server::{IoFactory, ServeOptions};
 
@@ -55,27 +58,6 @@ fn a_match_resumes_from_the_wals_which_also_guard_the_thread_count() {
     assert!(error.starts_with("--threads is 1, but") && error.contains("live rooms of thread 1"), "{error}");
     let _servers = start_cluster(&options);
     play_frames(&mut matches[0].1, 30);
-}
-
-/// Returns the value of the metric `name` for each thread of `server`, or no value while its API does not answer.
-fn get_thread_metrics(server: &TestServer, name: &str) -> Vec<f64> {
-    let bytes = server.try_call("GET", "/metrics", &[], "").map(|response| response.bytes).unwrap_or_default();
-    let get_value = |line: &str| line.strip_prefix(name)?.strip_prefix('{')?.rsplit(' ').next()?.parse().ok();
-    String::from_utf8(bytes).unwrap().lines().filter_map(get_value).collect()
-}
-
-/// Starts a cluster of three threads per server, and returns it with the paths of 12 rooms that all servers have archived.
-fn start_cluster_with_ended_rooms(options: &mut [ServeOptions]) -> (Vec<TestServer>, Vec<String>) {
-    options.iter_mut().for_each(|options| options.threads = Some(3));
-    let servers = start_cluster(options);
-    let paths: Vec<_> = (0..12).map(|_| servers[0].create_match().0).collect();
-    let end_room =
-        |path| wait_until("the room ends", || servers[0].call("POST", &format!("{path}/end"), "{}").status == 200);
-    std::thread::scope(|scope| paths.iter().for_each(|path| _ = scope.spawn(move || end_room(path))));
-    let count_records =
-        || servers.iter().flat_map(|server| get_thread_metrics(server, "framelog_archived_rooms")).sum::<f64>();
-    wait_until("all replicas have the end", || count_records() == 3.0 * paths.len() as f64);
-    (servers, paths)
 }
 
 #[test]

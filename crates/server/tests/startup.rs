@@ -160,6 +160,29 @@ fn a_start_on_a_full_disk_waits_for_space_and_is_healthy_while_it_restores() {
 }
 
 #[test]
+fn a_start_with_fewer_threads_on_a_full_disk_waits_for_space() {
+    for has_records in [true, false] {
+        let directory = tempfile::tempdir().unwrap();
+        let mut options = build_options(3, directory.path());
+        let (servers, paths) = common::start_cluster_with_ended_rooms(&mut options);
+        drop(servers);
+        if !has_records {
+            std::fs::remove_dir_all(options[0].data_directory.as_ref().unwrap().join("replays")).unwrap();
+        }
+        options[0].threads = Some(1);
+        let disk = Arc::new(FullDisk { name_part: ".pack", ..FullDisk::default() });
+        let server = TestServer::start_with_io(&options[0], Arc::new(FullDiskIo(disk.clone())));
+        // Without records, a write is repeated once a second, and other errors end the start after 5 s.
+        wait_until("the write is repeated", || disk.refusal_count.load(Relaxed) >= 8 || server.has_exited());
+        assert!(!server.has_exited(), "has_records = {has_records}: {:?}", server.wait_for_exit());
+        server.wait_for_success("/healthz");
+        disk.has_space.store(true, Relaxed);
+        let get_record_counts = || common::get_thread_metrics(&server, "framelog_archived_rooms");
+        wait_until("each room has a record", || get_record_counts() == [paths.len() as f64]);
+    }
+}
+
+#[test]
 fn a_thread_that_is_removed_and_restored_refuses_no_player_of_its_ended_rooms() {
     const ROOM_COUNT: usize = 16;
     let directory = tempfile::tempdir().unwrap();

@@ -177,7 +177,11 @@ impl ArchiveFiles {
         let mut writer = PackWriter::new(self.directory.clone(), self.next_pack_id);
         self.next_pack_id += 1;
         while !batch.is_empty() {
-            self.records.extend(writer.append_fragments(file_system, &batch.read_chunk(file_system))?);
+            // The next attempt copies the whole batch again, so a partial pack would only take the space that it needs.
+            let records = writer
+                .append_fragments(file_system, &batch.read_chunk(file_system))
+                .inspect_err(|_| _ = remove_pack(file_system, &self.directory, writer.get_pack_id()))?;
+            self.records.extend(records);
         }
         Ok(batch.take_failed_room_ids())
     }

@@ -26,6 +26,11 @@ impl Cluster {
         self.state.archive.is_only_copy(room_id)
     }
 
+    /// Returns whether a write of the archive has just failed for lack of space.
+    pub fn is_archive_disk_full(&self) -> bool {
+        self.state.archive.is_disk_full()
+    }
+
     /// Returns whether the retention of a local replica's record has ended.
     pub fn has_record_expired(&self, room_id: RoomId) -> bool {
         self.state.archive.has_expired(room_id)

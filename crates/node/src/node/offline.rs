@@ -1,6 +1,7 @@
 //! The file work of a node that may send nothing: its boot is not yet durable, or its thread has been removed.
 
 use std::io;
+use std::time::Duration;
 
 use framelog_fs::FileSystem;
 use framelog_protocol::{BootId, RoomId};
@@ -73,8 +74,14 @@ impl Node {
     }
 
     /// Stores the missing records of the ended rooms of a node that will not run, and then discards those rooms' logs.
-    /// It blocks. The error is a room whose record cannot be stored without peers or on this disk.
-    pub fn archive_ended_rooms(&mut self, mut now_us: u64, file_system: &dyn FileSystem) -> Result<(), RoomId> {
+    /// It blocks. The error is a room whose record cannot be stored without peers or on this disk. While the disk is full
+    /// there is no timeout, and `wait_for_space` must sleep for each step, so that the retention passes in real time.
+    pub fn archive_ended_rooms(
+        &mut self,
+        mut now_us: u64,
+        file_system: &dyn FileSystem,
+        mut wait_for_space: impl FnMut(Duration),
+    ) -> Result<(), RoomId> {
         self.begin_call(now_us);
         self.apply_restored_logs();
         (0..self.rooms.get_index_limit()).for_each(|index| self.apply_reported_record_age(index));
@@ -89,7 +96,10 @@ impl Node {
             let slot = self.rooms.get_slot(index).filter(|slot| slot.room.get_ended_us().is_some());
             let Some(room_id) = slot.map(|slot| slot.room_id) else { continue };
             while self.cluster.needs_entries(room_id) {
-                if now_us > deadline_us {
+                if self.cluster.is_archive_disk_full() {
+                    wait_for_space(Duration::from_micros(STEP_INTERVAL_US));
+                    deadline_us += STEP_INTERVAL_US;
+                } else if now_us > deadline_us {
                     return Err(room_id);
                 }
                 now_us += STEP_INTERVAL_US;

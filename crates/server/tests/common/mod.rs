@@ -192,3 +192,24 @@ pub fn play_frames(players: &mut [Player], frame_count: usize) {
             .all(|player| player.confirmed_frames[..expected_count] == players[0].confirmed_frames[..expected_count])
     );
 }
+
+/// Returns the value of the metric `name` for each thread of `server`, or no value while its API does not answer.
+pub fn get_thread_metrics(server: &TestServer, name: &str) -> Vec<f64> {
+    let bytes = server.try_call("GET", "/metrics", &[], "").map(|response| response.bytes).unwrap_or_default();
+    let get_value = |line: &str| line.strip_prefix(name)?.strip_prefix('{')?.rsplit(' ').next()?.parse().ok();
+    String::from_utf8(bytes).unwrap().lines().filter_map(get_value).collect()
+}
+
+/// Starts a cluster of three threads per server, and returns it with the paths of 12 rooms that all servers have archived.
+pub fn start_cluster_with_ended_rooms(options: &mut [ServeOptions]) -> (Vec<TestServer>, Vec<String>) {
+    options.iter_mut().for_each(|options| options.threads = Some(3));
+    let servers = start_cluster(options);
+    let paths: Vec<_> = (0..12).map(|_| servers[0].create_match().0).collect();
+    let end_room =
+        |path| wait_until("the room ends", || servers[0].call("POST", &format!("{path}/end"), "{}").status == 200);
+    std::thread::scope(|scope| paths.iter().for_each(|path| _ = scope.spawn(move || end_room(path))));
+    let count_records =
+        || servers.iter().flat_map(|server| get_thread_metrics(server, "framelog_archived_rooms")).sum::<f64>();
+    wait_until("all replicas have the end", || count_records() == 3.0 * paths.len() as f64);
+    (servers, paths)
+}
