@@ -4,8 +4,9 @@ use std::collections::BTreeMap;
 
 use framelog_protocol::{Member, MemberId, NodeId, ServerId, Zone};
 
-use crate::NodeState;
+use crate::load::STANDARD_ROOM_COST;
 use crate::view::{View, ViewEntry, mix_bits};
+use crate::{NodeLoad, NodeState};
 
 const MIN_SHARE: f32 = 0.5;
 const MAX_SHARE: f32 = 0.9;
@@ -130,6 +131,33 @@ impl Admission {
             .max(compute_admissible_capacity(&running_zones));
         self.share = (self.admitted_capacity / alive_capacity.max(1) as f32).min(1.0);
     }
+}
+
+/// Returns whether the alive nodes together lead over `share` of their capacity, if `loads` are typical of their zones. After a
+/// failover some nodes exceed `share`, and the capacity that a returned node has to spare belongs to their rooms.
+pub(crate) fn is_reserve_in_use<'a>(
+    view: &View,
+    share: f32,
+    loads: impl Iterator<Item = (&'a Member, NodeLoad)> + Clone,
+) -> bool {
+    let get_spare_cost =
+        |load: NodeLoad| share * load.room_capacity as f32 * STANDARD_ROOM_COST as f32 - load.led_cost as f32;
+    if loads.clone().all(|(_, load)| get_spare_cost(load) >= 0.0) {
+        return false;
+    }
+    let is_alive = |member: &Member| {
+        view.get_entry(member.id.node_id)
+            .is_some_and(|entry| entry.state == NodeState::Alive && entry.member.id == member.id)
+    };
+    let mut spare_costs = BTreeMap::<Zone, Vec<f32>>::new();
+    for (member, load) in loads.filter(|(member, _)| is_alive(member)) {
+        spare_costs.entry(member.zone).or_default().push(get_spare_cost(load));
+    }
+    let estimate_zone_total = |(zone, costs): (&Zone, &Vec<f32>)| {
+        let node_count = view.iter_alive().filter(|member| member.zone == *zone).count();
+        node_count as f32 * costs.iter().sum::<f32>() / costs.len() as f32
+    };
+    spare_costs.iter().map(estimate_zone_total).sum::<f32>() < 0.0
 }
 
 /// Both sizes are in rooms.

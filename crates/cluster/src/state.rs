@@ -8,6 +8,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
 use rustc_hash::FxHashMap;
 
+use crate::admission::is_reserve_in_use;
 use crate::archive_link::PendingReads;
 use crate::archived_result::find_archived_evidence;
 use crate::completeness::Completeness;
@@ -165,9 +166,20 @@ impl State {
         }
     }
 
+    /// Returns the share of its capacity up to which a node may lead a new room.
+    fn get_creation_share(&self, host: &dyn Host, local_load: NodeLoad) -> f32 {
+        let peer_loads = self.copysets.peers.values().map(|peer| {
+            // The rooms of a silent peer have failed over, and count in the loads of their new leaders.
+            let is_silent = !peer.is_reporting(self.now_us) || host.is_suspected(peer.member.id);
+            (&peer.member, NodeLoad { led_cost: if is_silent { 0 } else { peer.load.led_cost }, ..peer.load })
+        });
+        let (share, loads) = (self.get_admission_share(host), peer_loads.chain([(&self.local, local_load)]));
+        if is_reserve_in_use(self.membership.get_view(), share, loads) { 0.0 } else { share }
+    }
+
     pub fn create_planner<'a>(&'a mut self, host: &'a dyn Host) -> Planner<'a> {
         let local_load = self.get_load(host);
-        let (view, admission_share) = (self.membership.get_view(), self.get_admission_share(host));
+        let (view, admission_share) = (self.membership.get_view(), self.get_creation_share(host, local_load));
         Planner {
             admission_share,
             now_us: self.now_us,

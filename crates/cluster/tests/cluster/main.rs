@@ -14,6 +14,7 @@ mod operator_actions;
 mod pages;
 mod placement;
 mod random_faults;
+mod reserve;
 mod rival_rooms;
 mod room_api;
 mod scaling;
