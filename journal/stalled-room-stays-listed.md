@@ -15,5 +15,12 @@ While the room ran, its leader's evidence hid the record. After the end, a listi
 **Cost.** Those searches, while rooms are stalled.
 
 **What remains.** A server that was stopped until after the room's expiry brings its record back for 10 minutes. That is also what it must do if the room was lost.
+`known_issue_a_server_that_drained_a_room_without_a_leader_does_not_list_it_after_its_expiry` shows it.
+
+| Later options, on paper | Why they were rejected |
+|---|---|
+| Store the record's remaining lifetime | No clock runs while the server is stopped, and a wall clock may not end in a 404 |
+| Drop it once the owners deny the room | After a stop of all servers they deny it only because this record is missing |
+| Restore none after a complete drain | A drain without a majority completes without handing its records over, and a key would then make a second room |
 
 **Test.** `a_room_that_had_no_leader_during_a_drain_leaves_the_listing_of_running_rooms_when_it_ends` failed before.

@@ -27,5 +27,14 @@ From reading the code. `/readyz` names the current wait, and the log repeats it 
 **Not fixed.** A lone log whose voter has no date recovers only when a client asks ([lone logs](lone-logs.md)). No running server can tell it from a room that ended long ago.
 Until it is given up after 15 minutes, it fails a drain, and keeps a member with an empty disk unready.
 
-Eight seeds that had failed on such waits now pass: 9057361, 9058357, 9104460, 9003716, 5949748, 8043432, 4201794 and 2369156. They were not diagnosed, and
-later changes alter a seed's course, so that does not show that their causes are gone.
+## Seeds that had failed on such waits
+
+All pass now, but later changes alter a seed's course, so that does not show that their causes are gone. Three still fail on `c8de75d`, and their traces show:
+
+| Seed | Cause | Directed test |
+|---|---|---|
+| 9058357 | One of three servers drained while rooms were created, and [took a replica of each](ops-drain-never-ends-on-three-servers.md) | `one_of_three_servers_drains_while_rooms_are_created` |
+| 9057361 | Two voters of ended rooms drained within a second, which [left them without a majority](ops-scale-in-strands-ended-room.md). The peers withheld their confirmations for 20 s. The trace does not name the wait of the last 10 s; the node had got only entry 0 of such a room | Those of that fix |
+| 9048775, a slow creation | A key was retried 3.6 s after a power loss, with the link between two of its room's servers cut. That release relays no control message, which is inferred to be the cause | `a_link_that_is_lost_soon_after_a_power_loss_delays_no_retry_by_a_second` fails if relaying is disabled |
+
+9104460, 9003716, 5949748, 8043432, 4201794 and 2369156 pass on `c8de75d` too, so they stay undiagnosed.

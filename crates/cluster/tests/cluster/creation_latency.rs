@@ -70,6 +70,24 @@ fn two_badly_linked_servers_in_different_zones_delay_no_creation_by_a_second() {
 }
 
 #[test]
+fn a_link_that_is_lost_soon_after_a_power_loss_delays_no_retry_by_a_second() {
+    for (seed, link_loss_ms) in (0..8).zip([0, 1700].into_iter().cycle()) {
+        let mut network = Network::new(seed).with_servers(4);
+        let keys = Vec::from_iter((0..8).map(|index| format!("key {index}")));
+        let room_ids = Vec::from_iter(keys.iter().map(|key| network.create_room(0, Some(key)).unwrap().room_id));
+        (0..4).for_each(|index| network.restore_node(index));
+        network.run_for_ms(link_loss_ms);
+        network.blocked_links.extend([(1, 3), (3, 1)]);
+        network.run_for_ms(3600 - link_loss_ms);
+        for (key, room_id) in keys.iter().zip(room_ids) {
+            let start_us = network.now_us;
+            assert_eq!(network.create_room(0, Some(key)).map(|room| room.room_id), Ok(room_id), "seed = {seed}");
+            assert!(network.now_us - start_us <= 1_000_000, "seed = {seed}: {} us", network.now_us - start_us);
+        }
+    }
+}
+
+#[test]
 fn an_announced_scale_in_across_zones_delays_no_creation_by_a_second() {
     for seed in 0..4 {
         let mut network = Network::new(seed).with_servers(9);

@@ -595,27 +595,34 @@ fn one_reader_follows_900_ends_a_second_on_300_servers() {
     assert!(listing.is_complete && listing.rooms.iter().map(|(room_id, _)| room_id).eq(network.world.rooms.keys()));
 }
 
+/// Returns a cluster with a retention of 60 s, a room that has just ended, its leader, and the stopped node on which it
+/// had no leader during a drain.
+fn end_room_after_drain_without_leader() -> (Network, RoomId, [usize; 2]) {
+    let mut network = Network::new(91);
+    network.config.replay_retention_s = 60;
+    let mut network = network.with_servers(9);
+    let room_id = network.create_room(0, Some("key")).unwrap().room_id;
+    network.run_for_ms(100);
+    let [leader, follower, drained] = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
+    network.blocked_links.extend([(drained, leader), (drained, follower)]);
+    network.restore_node(drained);
+    network.run_for_ms(1000);
+    network.call_node(drained, |cluster, _, _| cluster.begin_drain());
+    network.run_for_ms(1000);
+    network.blocked_links.clear();
+    network.run_for_ms(1000);
+    network.call_node(drained, |cluster, now_us, host| cluster.leave(now_us, host, true));
+    network.run_for_ms(100);
+    network.stop_node(drained);
+    network.run_for_ms(3000);
+    assert!(matches!(network.call_api(leader, ApiRequest::EndRoom { room_id }), ApiResponse::Room(_)));
+    (network, room_id, [leader, drained])
+}
+
 #[test]
 fn a_room_that_had_no_leader_during_a_drain_leaves_the_listing_of_running_rooms_when_it_ends() {
     for is_drained_node_restarted in [false, true] {
-        let mut network = Network::new(91);
-        network.config.replay_retention_s = 60;
-        let mut network = network.with_servers(9);
-        let room_id = network.create_room(0, Some("key")).unwrap().room_id;
-        network.run_for_ms(100);
-        let [leader, follower, drained] = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
-        network.blocked_links.extend([(drained, leader), (drained, follower)]);
-        network.restore_node(drained);
-        network.run_for_ms(1000);
-        network.call_node(drained, |cluster, _, _| cluster.begin_drain());
-        network.run_for_ms(1000);
-        network.blocked_links.clear();
-        network.run_for_ms(1000);
-        network.call_node(drained, |cluster, now_us, host| cluster.leave(now_us, host, true));
-        network.run_for_ms(100);
-        network.stop_node(drained);
-        network.run_for_ms(3000);
-        assert!(matches!(network.call_api(leader, ApiRequest::EndRoom { room_id }), ApiResponse::Room(_)));
+        let (mut network, room_id, [leader, drained]) = end_room_after_drain_without_leader();
         if is_drained_node_restarted {
             network.start_node(drained);
         }
@@ -626,4 +633,15 @@ fn a_room_that_had_no_leader_during_a_drain_leaves_the_listing_of_running_rooms_
         network.run_for_ms(60_000);
         assert_eq!(list_rooms(&mut network, leader, None, 10).rooms, []);
     }
+}
+
+#[test]
+#[should_panic(expected = "an expired room is listed")]
+fn known_issue_a_server_that_drained_a_room_without_a_leader_does_not_list_it_after_its_expiry() {
+    let (mut network, _, [leader, drained]) = end_room_after_drain_without_leader();
+    network.run_for_ms(75_000);
+    assert_eq!(list_rooms(&mut network, leader, None, 10).rooms, []);
+    network.start_node(drained);
+    network.run_for_ms(30_000);
+    assert_eq!(list_rooms(&mut network, leader, None, 10).rooms, [], "an expired room is listed");
 }
