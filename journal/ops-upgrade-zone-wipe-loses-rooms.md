@@ -26,5 +26,6 @@ Comparing the zones' replica counts in the load reports would be cheaper, but th
 On real processes, the first of three such replacements was ready while all 300 replays had two copies. The next two waited for three, and none was lost.
 The starting node could ask the directory for each replay's holders, and then each holder. That was not built: it takes about seven requests a replay, and
 with a failed server anywhere each starting node would read every result of the region. Nor does `c8de75d` say that a copy cannot be made, so one low disk would block the upgrade.
+`known_issue_a_node_finds_the_replays_of_another_that_lack_a_copy` shows the gap.
 
 **Test.** `a_node_finds_the_rooms_of_another_that_lack_its_zone_or_a_copy` has the check. Only the script has a peer of `c8de75d`.

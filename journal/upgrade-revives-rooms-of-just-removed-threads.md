@@ -12,7 +12,7 @@ A longer retention thus loses nothing if the evidence misleads, as after the thr
 **Open.** Those 4 look like rooms that ended just before a crash and have no record yet: its WAL has no times, and the other servers are in the same state. Dropping them would lose results, so they are kept:
 `known_issue_a_replica_that_has_outlived_its_result_on_c8de75d_is_not_archived_again`.
 
-The boots in the WAL show that the 4 rooms ended before the last run, and a clock file that some record once existed. Neither shows that these had one: a disk that was full
+The boots in the WAL show that the 4 rooms ended before the last run, and a clock file that some record once existed. Neither shows that these had one: a disk that was too low for the archive
 during both runs leaves the same files, and is the case in which the log is the last copy. `c8de75d` itself archives them again at its next start.
 
 **Test.** `expired_rooms_of_a_thread_that_c8de75d_has_just_removed_without_a_drain_are_not_archived_again`. The older test's case of a thread that still ran only replaced the member file. It now also deletes the WAL segment of the later run.
