@@ -5,14 +5,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use framelog_file_queue::{FileQueue, FileTask};
-use framelog_fs::{FileSystem, ignore_not_found, read_file};
+use framelog_fs::FileSystem;
 use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use crate::cluster_identity::SharedIdentity;
 use crate::departures::{BucketHashes, Departure, Departures};
 use crate::directory::{Directory, StalledRooms};
-use crate::state_file::{decode_state_file, encode_state_file, write_state_file};
+use crate::state_file::{decode_state_file, encode_state_file, read_state_file, write_state_file};
 use crate::unconfirmed_nodes::{NodeAges, UnconfirmedNodes};
 use crate::view::{View, ViewEntry, hash_node_id, mix_bits};
 
@@ -124,7 +124,7 @@ pub(crate) struct MemberFile {
 impl MemberFile {
     /// Returns the content that an earlier run has written to `directory`, if any.
     pub fn open(&mut self, file_system: &dyn FileSystem, directory: &Path) -> io::Result<Option<Vec<u8>>> {
-        ignore_not_found(read_file(file_system, self.path.insert(directory.join(FILE_NAME))))
+        read_state_file(file_system, self.path.insert(directory.join(FILE_NAME)))
     }
 
     pub fn has_stored(&self, departures: &Departures) -> bool {

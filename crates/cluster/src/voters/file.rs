@@ -4,12 +4,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use framelog_file_queue::{FileQueue, FileTask};
-use framelog_fs::{FileSystem, ignore_not_found, read_file};
+use framelog_fs::FileSystem;
 use serde::{Deserialize, Serialize};
 
 use super::{Configuration, DiskId, StoredVote};
 use crate::directory::Ballot;
-use crate::state_file::{decode_state_file, encode_state_file, write_state_file};
+use crate::state_file::{decode_state_file, encode_state_file, read_state_file, write_state_file};
 
 const FILE_NAME: &str = "voters";
 const FILE_VERSION: u8 = 1;
@@ -38,7 +38,7 @@ impl VoterFile {
     /// Returns the content that an earlier run has written to `directory`, if any.
     pub fn open(&mut self, file_system: &dyn FileSystem, directory: &Path) -> io::Result<Option<Content>> {
         let path = self.path.insert(directory.join(FILE_NAME));
-        let Some(bytes) = ignore_not_found(read_file(file_system, path))? else { return Ok(None) };
+        let Some(bytes) = read_state_file(file_system, path)? else { return Ok(None) };
         let fields = decode_state_file(&bytes).filter(|(version, _)| *version == FILE_VERSION);
         let content = fields.and_then(|(_, fields)| postcard::from_bytes(fields).ok());
         if content.is_none() {

@@ -279,3 +279,17 @@ fn an_empty_server_with_fewer_threads_ends_the_wait_for_a_lost_one() {
     network.run_for_ms(10_000);
     assert_api_complete(&mut network, 0..4);
 }
+
+#[test]
+fn a_node_starts_although_its_member_file_or_its_voter_file_is_unreadable() {
+    for path in ["/replays/members", "/replays/voters"] {
+        let mut network = Network::new(93).with_servers(3);
+        let room_id = network.create_room(0, Some("key")).unwrap().room_id;
+        network.nodes[1].disk.set_unreadable_offset(path.as_ref(), Some(0));
+        network.restore_node(1);
+        network.run_for_ms(5000);
+        assert_api_complete(&mut network, 0..3);
+        assert_eq!(network.create_room(1, Some("key")).unwrap().room_id, room_id);
+        assert!(framelog_fs::read_file(&network.nodes[1].disk, path.as_ref()).is_ok(), "{path} is not replaced");
+    }
+}
