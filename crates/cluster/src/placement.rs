@@ -311,6 +311,10 @@ impl Planner<'_> {
             return;
         }
         let kept = [members[0], if members[1].zone == members[0].zone { members[2] } else { members[1] }];
+        // With two unreachable members, the room could not commit.
+        if self.view.is_departed(kept[1].id) || self.host.is_suspected(kept[1].id) {
+            return;
+        }
         let Some(zone) = self.copysets.find_awaited_zone(self.now_us, self.host, &kept) else { return };
         let entries = self.view.get_entries().iter().filter(|entry| entry.member.zone == zone);
         let failed = entries.filter(|entry| entry.has_failed || entry.state == NodeState::Alive);

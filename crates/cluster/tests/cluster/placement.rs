@@ -385,3 +385,11 @@ fn a_rolling_restart_of_three_servers_does_not_lower_admission() {
     network.run_for_ms(5000);
     assert_admitted_count(&mut network, 180);
 }
+
+#[test]
+fn two_servers_of_one_zone_create_rooms_just_after_the_loss_of_both_other_zones() {
+    let mut network = Network::new(24).with_servers(4);
+    [1, 2].into_iter().for_each(|index| network.stop_node(index));
+    network.run_for_ms(8000);
+    assert_eq!(network.create_rooms(0, 20, 200), 20);
+}
