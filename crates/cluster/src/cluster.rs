@@ -262,9 +262,10 @@ impl Cluster {
         self.state.archived_room_ids.pop()
     }
 
-    /// Replaces [`ClusterConfig::seed_addresses`], as when their host names resolve differently.
-    pub fn set_seed_addresses(&mut self, seed_addresses: Vec<SocketAddr>) {
-        self.state.membership.cluster_identity.set_seed_addresses(seed_addresses);
+    /// Replaces [`ClusterConfig::seed_addresses`], as when their host names resolve differently. `unresolved_seeds` have
+    /// no address yet.
+    pub fn set_seed_addresses(&mut self, seed_addresses: Vec<SocketAddr>, unresolved_seeds: &BTreeSet<String>) {
+        self.state.membership.cluster_identity.set_seed_addresses(seed_addresses, unresolved_seeds);
     }
 
     /// While `is_overloaded`, the node takes no new rooms, whatever its configured capacity.

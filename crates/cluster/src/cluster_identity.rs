@@ -76,6 +76,8 @@ pub(crate) struct ClusterIdentity {
     seed_addresses: BTreeSet<SocketAddr>,
     /// The hashes of the seed list as given and with the local server added. None while no seed has been resolved.
     seed_list_hashes: Vec<u64>,
+    /// The hash of the only resolved seed and the names of the others. That one address can be another cluster's whole list.
+    partial_list_hash: Option<u64>,
     /// The seeds through which the node may enter another cluster: all of them until it is in one. A node that helped
     /// to form its cluster keeps those that have never been members, because they may have formed another half of it.
     joinable_seeds: BTreeSet<SocketAddr>,
@@ -98,6 +100,7 @@ impl ClusterIdentity {
             age_at_us: (0, now_us),
             seed_addresses: BTreeSet::new(),
             seed_list_hashes: Vec::new(),
+            partial_list_hash: None,
             joinable_seeds: BTreeSet::new(),
             foreign_hashes: BTreeMap::new(),
             next_warning_us: 0,
@@ -121,8 +124,11 @@ impl ClusterIdentity {
         &self.seed_addresses
     }
 
-    pub fn set_seed_addresses(&mut self, seed_addresses: Vec<SocketAddr>) {
+    pub fn set_seed_addresses(&mut self, seed_addresses: Vec<SocketAddr>, unresolved_seeds: &BTreeSet<String>) {
         self.seed_addresses = BTreeSet::from_iter(seed_addresses);
+        self.partial_list_hash = (self.seed_addresses.len() == 1 && !unresolved_seeds.is_empty()).then(|| {
+            xxh3_64(&postcard::to_stdvec(&(&self.seed_addresses, unresolved_seeds)).expect("seeds are serializable"))
+        });
         let seeds = || self.seed_addresses.iter().copied();
         self.seed_list_hashes = match self.seed_addresses.is_empty() {
             true => Vec::new(),
@@ -131,6 +137,13 @@ impl ClusterIdentity {
         if self.shared.cluster_id.is_none() {
             self.joinable_seeds.clone_from(&self.seed_addresses);
         }
+    }
+
+    /// Iterates over the hashes that identify the local seeds. A node that is in no cluster also has those of a partial
+    /// list's address alone, by which servers of c8de75d find it.
+    fn iter_seed_list_hashes(&self) -> impl Iterator<Item = u64> {
+        let has_address_hashes = self.partial_list_hash.is_none() || !self.has_cluster_id();
+        self.seed_list_hashes.iter().copied().filter(move |_| has_address_hashes).chain(self.partial_list_hash)
     }
 
     pub fn get_gossip(&self, now_us: u64) -> IdentityGossip {
@@ -167,7 +180,8 @@ impl ClusterIdentity {
         }
         self.joinable_seeds.retain(|seed| !is_member(*seed));
         if self.seed_addresses.iter().eq([&get_server_address(&self.local)]) {
-            self.add_self_seeded_hashes(self.seed_list_hashes.first().copied());
+            let hash = self.iter_seed_list_hashes().next();
+            self.add_self_seeded_hashes(hash);
         }
     }
 
@@ -177,7 +191,7 @@ impl ClusterIdentity {
             member: self.local,
             identity: self.get_gossip(now_us),
             former_cluster_ids: self.former_cluster_ids.clone(),
-            seed_list_hashes: self.seed_list_hashes.clone(),
+            seed_list_hashes: self.iter_seed_list_hashes().collect(),
             foreign_hashes: recent.map(|(hash, _)| *hash).collect(),
             clock_us: now_us,
             seed_hashes: self
@@ -204,9 +218,9 @@ impl ClusterIdentity {
         let is_local_server = get_server_address(&other.member) == get_server_address(&self.local);
         let is_own_id = |id: &u64| self.shared.cluster_id == Some(*id) || self.former_cluster_ids.contains(id);
         let has_same_id = other.identity.0.cluster_id.iter().chain(&other.former_cluster_ids).any(is_own_id);
-        let has_same_seeds = self.seed_list_hashes.iter().any(|hash| other_hashes.contains(hash));
+        let has_same_seeds = self.iter_seed_list_hashes().any(|hash| other_hashes.contains(&hash));
         let is_returning_seed = self.seed_addresses.contains(&address)
-            && other_hashes.first().is_some_and(|hash| self.shared.self_seeded_hashes.contains(hash));
+            && other_hashes.iter().any(|hash| self.shared.self_seeded_hashes.contains(hash));
         let has_added_itself = other_hashes
             .first()
             .is_some_and(|hash| self.is_list_with_added_server(*hash, get_server_address(&other.member)));
@@ -227,7 +241,7 @@ impl ClusterIdentity {
         self.local.id.node_id.thread_index == 0
             && self.joinable_seeds.contains(&address)
             && now_us >= self.started_us + JOIN_DELAY_US
-            && !self.seed_list_hashes.iter().any(|hash| other.foreign_hashes.contains(hash))
+            && !self.iter_seed_list_hashes().any(|hash| other.foreign_hashes.contains(&hash))
     }
 
     pub fn accept_introduction(&mut self, now_us: u64, other: Introduction) {
@@ -245,7 +259,7 @@ impl ClusterIdentity {
         }
         Some(Rejection {
             sender_address: self.local.peer_address,
-            seed_list_hash: self.seed_list_hashes.first().copied(),
+            seed_list_hash: self.iter_seed_list_hashes().next(),
             receiver: (other.member.id.boot_id, other.clock_us),
         })
     }
@@ -304,15 +318,62 @@ mod tests {
         identity
     }
 
+    fn build_addresses(indices: &[u8]) -> Vec<SocketAddr> {
+        Vec::from_iter(indices.iter().map(|index| SocketAddr::from(([127, 0, 0, *index], 7800))))
+    }
+
+    /// Returns server `index`, of whose seeds `seed_indices` have resolved. It is settled unless `cluster_id` is `None`.
+    fn create_seeded_identity(
+        index: u8,
+        cluster_id: Option<u64>,
+        seed_indices: &[u8],
+        unresolved_seeds: &[&str],
+    ) -> ClusterIdentity {
+        let mut identity = ClusterIdentity::new(create_identity(index, 0).local, 0);
+        let unresolved_seeds = unresolved_seeds.iter().map(|seed| seed.to_string()).collect();
+        identity.set_seed_addresses(build_addresses(seed_indices), &unresolved_seeds);
+        cluster_id.into_iter().for_each(|cluster_id| identity.handle_settled_view(0, cluster_id, |_| true));
+        identity
+    }
+
+    fn list_acceptances(left: &ClusterIdentity, right: &ClusterIdentity) -> [bool; 2] {
+        [left.is_same_cluster(&right.build_introduction(0)), right.is_same_cluster(&left.build_introduction(0))]
+    }
+
+    #[test]
+    fn a_seed_that_has_resolved_only_its_own_name_admits_no_later_server_at_its_address() {
+        let seed = create_seeded_identity(1, Some(20), &[1], &["b", "c"]);
+        let mut member = create_seeded_identity(2, Some(20), &[1, 2, 3], &[]);
+        member.handle_gossip(0, seed.get_gossip(0));
+        for foreign_id in [None, Some(30)] {
+            assert_eq!(list_acceptances(&member, &create_seeded_identity(1, foreign_id, &[1], &[])), [false; 2]);
+        }
+    }
+
+    #[test]
+    fn a_restarted_member_that_has_resolved_only_a_reused_address_stays_apart_from_the_cluster_there() {
+        let mut member = create_seeded_identity(2, None, &[1], &["b", "c"]);
+        member.handle_gossip(0, (create_identity(2, 20).shared, u64::MAX));
+        assert_eq!(list_acceptances(&member, &create_seeded_identity(1, Some(30), &[1], &[])), [false; 2]);
+    }
+
+    #[test]
+    fn the_only_seed_that_resolves_is_found_after_it_has_lost_its_disk() {
+        let wiped_seed = create_seeded_identity(1, None, &[1], &["removed"]);
+        for (seed_indices, unresolved_seeds) in [(&[1][..], &["removed"][..]), (&[1], &[]), (&[1, 2], &[])] {
+            let mut member = create_seeded_identity(2, Some(20), seed_indices, unresolved_seeds);
+            member.handle_gossip(0, create_seeded_identity(1, Some(20), &[1], &["removed"]).get_gossip(0));
+            assert!(member.is_same_cluster(&wiped_seed.build_introduction(0)), "{seed_indices:?}");
+        }
+    }
+
     #[test]
     fn a_new_seed_contacts_and_accepts_a_server_that_adds_itself_to_the_same_seeds() {
-        let build_addresses =
-            |indices: &[u8]| Vec::from_iter(indices.iter().map(|index| SocketAddr::from(([127, 0, 0, *index], 7800))));
         for (old_seeds, expected) in [([1, 2, 3, 4], true), ([1, 2, 9, 4], false)] {
             let (mut old_server, mut seed) =
                 (create_identity(4, 20), ClusterIdentity::new(create_identity(1, 0).local, 0));
-            old_server.set_seed_addresses(build_addresses(&old_seeds));
-            seed.set_seed_addresses(build_addresses(&[1, 2, 3]));
+            old_server.set_seed_addresses(build_addresses(&old_seeds), &BTreeSet::new());
+            seed.set_seed_addresses(build_addresses(&[1, 2, 3]), &BTreeSet::new());
             let mut rejection =
                 old_server.reject_introduction(0, seed.local.peer_address, &seed.build_introduction(0)).unwrap();
             rejection.sender_address.set_port(7803);

@@ -178,7 +178,7 @@ impl Membership {
             sync_target: None,
             has_left: false,
         };
-        membership.cluster_identity.set_seed_addresses(std::mem::take(&mut config.seed_addresses));
+        membership.cluster_identity.set_seed_addresses(std::mem::take(&mut config.seed_addresses), &Default::default());
         membership.refresh_view(now_us);
         membership
     }

@@ -204,7 +204,9 @@ impl EventLoop {
                     self.node.handle_api_request(now_us, self.next_request_id, request);
                 }
                 Command::TakeSnapshot(response) => _ = response.send(self.take_snapshot()),
-                Command::SetSeedAddresses(addresses) => self.node.get_cluster().set_seed_addresses(addresses),
+                Command::SetSeedAddresses(seeds) => {
+                    self.node.get_cluster().set_seed_addresses(seeds.addresses, &seeds.unresolved_names)
+                }
                 Command::SetDiskSpace(space) => self.node.set_disk_space(space),
                 Command::ReleaseUnknownHistoryFiles => self.node.release_unknown_history_files(),
                 Command::Drain { timeout, failure } => {

@@ -25,7 +25,7 @@ use crate::http::{MAX_CONNECTION_COUNT, build_router, serve_connections};
 use crate::logging::{flush_log, initialize_logging};
 use crate::quarantine::start_quarantine_checks;
 use crate::scheduling::disable_huge_pages;
-use crate::seeds::resolve_seeds_periodically;
+use crate::seeds::{ResolvedSeeds, resolve_seeds_periodically};
 use crate::startup::ServerContext;
 use crate::thread_handle::{Command, ThreadHandle};
 use crate::wal_replay::{create_replay_channel, replay_wal};
@@ -214,6 +214,6 @@ async fn announce_seeds(config: &ServerConfig, threads: &[ThreadHandle]) -> std:
     let is_reachable = |address: &SocketAddr| address.is_ipv4() || config.peer_listen_address.is_ipv6();
     let resolve_seed = async |seed: &str| Ok(tokio::net::lookup_host(seed).await?.filter(is_reachable).collect());
     let announce_addresses =
-        async |addresses: Vec<_>| broadcast_command(threads, || Command::SetSeedAddresses(addresses.clone())).await;
+        async |seeds: ResolvedSeeds| broadcast_command(threads, || Command::SetSeedAddresses(seeds.clone())).await;
     resolve_seeds_periodically(&config.seeds, config.peer_advertised_address, resolve_seed, announce_addresses).await
 }

@@ -1,6 +1,5 @@
 //! The channel through which other threads reach an event loop.
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -12,6 +11,7 @@ use framelog_node::DrainError;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::metrics::ThreadSnapshot;
+use crate::seeds::ResolvedSeeds;
 
 const COMMAND_QUEUE_CAPACITY: usize = 1024;
 /// A node answers within 4 s, so this expires only if its event loop is stuck.
@@ -21,7 +21,7 @@ const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) enum Command {
     CallApi(ApiRequest, oneshot::Sender<ApiResponse>),
     TakeSnapshot(oneshot::Sender<ThreadSnapshot>),
-    SetSeedAddresses(Vec<SocketAddr>),
+    SetSeedAddresses(ResolvedSeeds),
     SetDiskSpace(DiskSpace),
     /// No quarantined WAL is left that could name a history file.
     ReleaseUnknownHistoryFiles,
