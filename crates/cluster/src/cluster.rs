@@ -107,12 +107,15 @@ impl Cluster {
     /// Returns why the node creates no room, if the other servers might deny one that it created.
     fn find_minority_refusal(&self, now_us: u64) -> Option<UnavailableReason> {
         let view = self.state.membership.get_view();
-        if self.state.voter_agreement.has_minority_timed_out(now_us) {
+        let may_be_denied = !self.state.completeness.is_established() && view.voters.may_majority_deny_rooms();
+        if self.state.voter_agreement.has_minority_timed_out(now_us)
+            || may_be_denied && view.iter_overdue_voters().next().is_some()
+        {
             let server_ids = view.list_overdue_servers();
             let (server_count, server_ids) = (server_ids.len() as u16, FirstServerIds::new(&server_ids));
             return Some(UnavailableReason::MissingMajority { server_count, server_ids });
         }
-        self.is_isolated_since_start().then_some(UnavailableReason::TooFewServers)
+        (may_be_denied || self.is_isolated_since_start()).then_some(UnavailableReason::TooFewServers)
     }
 
     /// Returns a voter of the member file of which no run is known, until the known servers have outnumbered those.

@@ -146,6 +146,16 @@ impl Voters {
             || is_weighted_majority(voters, |voter| is_included(voter.server_id) && !self.has_lost_disk(voter))
     }
 
+    /// Returns whether a majority elsewhere may deny the rooms of the running servers. It awaits only servers that it
+    /// knows and that have not drained, and for the duration of a match only if those are two. A voter that has drained
+    /// either reports a list that says so, or has another disk.
+    pub fn may_majority_deny_rooms(&self) -> bool {
+        let get_disk_id = |server_id| Some(self.peers.get(&server_id)?.report?.disk_id);
+        let has_listed_disk = |voter: &&Voter| voter.disk_id.is_some() && voter.disk_id == get_disk_id(voter.server_id);
+        self.configuration.voters.iter().filter(has_listed_disk).count() < 2
+            && !self.is_majority(|server_id| get_disk_id(server_id).is_some())
+    }
+
     fn has_lost_disk(&self, voter: &Voter) -> bool {
         let report = self.peers.get(&voter.server_id).and_then(|peer| peer.report);
         voter.disk_id.zip(report).is_some_and(|(disk_id, report)| disk_id != report.disk_id)

@@ -1,6 +1,7 @@
 //! When the room API may answer that a room does not exist.
 
 mod exhaustive;
+mod minorities;
 
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, UnavailableReason};
 use framelog_protocol::RoomId;

@@ -1,7 +1,5 @@
 //! Servers that stay lost while others drain or restart. New keys must resume without an operator.
 
-use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
-
 use super::Execution;
 use crate::harness::Network;
 use crate::lifecycle::drain_nodes;
@@ -146,16 +144,6 @@ fn restart_gradually_stopped_cluster_in_partition() -> Network {
     }
     network.run_for_ms(20_000);
     network
-}
-
-#[test]
-#[should_panic(expected = "a live room is denied")]
-fn known_issue_the_last_server_of_a_gradual_full_stop_denies_no_room_of_the_others() {
-    let mut network = restart_gradually_stopped_cluster_in_partition();
-    if let Ok(room) = network.create_room(0, None) {
-        let response = network.call_api(4, ApiRequest::InspectRoom { room_id: room.room_id });
-        assert!(!matches!(response, ApiResponse::Error(ApiError::RoomNotFound)), "a live room is denied");
-    }
 }
 
 #[test]

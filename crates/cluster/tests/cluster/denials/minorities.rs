@@ -1,0 +1,117 @@
+//! Servers start behind a partition, where the majority takes them for gone or has never heard of them. It must not deny
+//! a room that they create.
+
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse, UnavailableReason};
+
+use super::{inspect_room, skip_minutes};
+use crate::handover::NOT_FOUND;
+use crate::harness::Network;
+use crate::lifecycle::drain_nodes;
+
+/// What one of the first servers does. The last two stay on the majority's side.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Role {
+    Stays,
+    IsCutOff,
+    /// Drains, and starts behind the partition.
+    Returns,
+    ReturnsWithEmptyDisk,
+}
+
+const ROLES: [Role; 4] = [Role::Stays, Role::IsCutOff, Role::Returns, Role::ReturnsWithEmptyDisk];
+
+fn create_network(seed: u64, server_count: usize) -> Network {
+    let mut network = Network::new(seed).with_servers(server_count);
+    network.config.seed_addresses = network.nodes.iter().map(|node| node.member.peer_address).collect();
+    network
+}
+
+/// Asks each node of side 1 for a room. Returns the number of rooms, after asserting that `reader` denies none.
+fn check_minority_rooms(network: &mut Network, reader: usize, description: &str) -> usize {
+    let indices = Vec::from_iter((0..network.nodes.len()).filter(|index| network.nodes[*index].side == 1));
+    let mut room_ids = Vec::new();
+    for delay_ms in [350, 20_000] {
+        network.run_for_ms(delay_ms);
+        room_ids.extend(indices.iter().filter_map(|index| Some(network.create_room(*index, None).ok()?.room_id)));
+    }
+    // The wait for a single failed server ends after 75 minutes.
+    for minute_count in [1, 80] {
+        let Some(&room_id) = room_ids.last() else { break };
+        skip_minutes(network, minute_count);
+        assert_ne!(inspect_room(network, reader, room_id), NOT_FOUND, "after {minute_count} minutes: {description}");
+        let request = ApiRequest::ListRooms { previous_room_id: None, phase: None, limit: 100 };
+        let is_complete = matches!(network.call_api(reader, request), ApiResponse::Rooms(page) if page.is_complete);
+        assert!(!is_complete, "a listing omits a room after {minute_count} minutes: {description}");
+    }
+    room_ids.len()
+}
+
+fn check_roles(seed: u64, roles: &[Role], has_new_server: bool) {
+    let mut network = create_network(seed, roles.len() + 2);
+    let list_indices = |expected: Role| Vec::from_iter((0..roles.len()).filter(|index| roles[*index] == expected));
+    let cut_off_indices = list_indices(Role::IsCutOff);
+    cut_off_indices.iter().for_each(|index| network.nodes[*index].side = 1);
+    network.run_for_ms(8000);
+    let drained_indices = [list_indices(Role::Returns), list_indices(Role::ReturnsWithEmptyDisk)].concat();
+    drained_indices.iter().for_each(|index| drain_nodes(&mut network, &[*index]));
+    for &index in &drained_indices {
+        network.nodes[index].side = 1;
+        match roles[index] {
+            Role::Returns => network.start_node(index),
+            _ => network.start_node_with_empty_disk(index),
+        }
+    }
+    if has_new_server {
+        network.add_server(0, 1);
+        network.nodes.last_mut().unwrap().side = 1;
+    }
+    let description = format!("{roles:?}, has_new_server = {has_new_server}");
+    let room_count = check_minority_rooms(&mut network, roles.len(), &description);
+    let must_create_rooms = cut_off_indices.len() == 2 && drained_indices.is_empty();
+    assert!(room_count > 0 || !must_create_rooms, "two cut-off servers create no room: {description}");
+}
+
+#[test]
+fn no_server_that_starts_behind_a_partition_gets_its_rooms_denied() {
+    for index in 0..ROLES.len().pow(3) {
+        let roles = [0, 1, 2].map(|position| ROLES[index / ROLES.len().pow(position) % ROLES.len()]);
+        // Servers that have only empty disks are outside the guarantees, and three that are cut off are the majority.
+        let has_disk = roles.iter().any(|role| matches!(role, Role::IsCutOff | Role::Returns));
+        if has_disk && roles != [Role::IsCutOff; 3] {
+            [false, true].into_iter().for_each(|has_new_server| check_roles(index as u64, &roles, has_new_server));
+        }
+    }
+}
+
+/// Five servers drain in turn. The first four start behind a partition, and the last starts beside a new one.
+fn restart_after_gradual_full_stop() -> Network {
+    let mut network = create_network(0, 5);
+    (0..5).for_each(|index| drain_nodes(&mut network, &[index]));
+    network.add_server(1, 1);
+    for index in 0..6 {
+        network.nodes[index].side = usize::from(index < 4);
+        network.start_node(index);
+    }
+    network
+}
+
+#[test]
+fn the_last_server_of_a_gradual_full_stop_denies_no_room_of_the_others() {
+    check_minority_rooms(&mut restart_after_gradual_full_stop(), 4, "a gradual full stop");
+}
+
+#[test]
+fn the_refusal_after_a_gradual_full_stop_names_the_last_server_and_ends_with_the_partition() {
+    let mut network = restart_after_gradual_full_stop();
+    network.run_for_ms(70_000);
+    let error = network.create_room(0, None).unwrap_err();
+    assert!(
+        matches!(error, ApiError::Unavailable { reason: UnavailableReason::MissingMajority { .. }, .. }),
+        "{error:?}"
+    );
+    assert!(error.to_string().contains("ids are 4)"), "{error}");
+    network.nodes.iter_mut().for_each(|node| node.side = 0);
+    network.wait_until_converged(10_000);
+    network.run_for_ms(200);
+    (0..6).for_each(|index| _ = network.create_room(index, None).unwrap());
+}
