@@ -269,3 +269,65 @@ fn a_server_that_was_cut_off_earlier_does_not_count_as_the_third_with_a_binding(
         check_successive_outages(45, [delay_ms, 0], 2000);
     }
 }
+
+/// Server 2 drains, and server 0 is cut off or crashes. Server 2 returns beside server 1 and binds keys. It then starts
+/// beside server 0 with an empty disk.
+fn check_drained_server_on_both_sides(has_crash: bool) {
+    let execution = &mut Execution::new(Network::new(0).with_servers(3), format!("has_crash = {has_crash}"));
+    execution.skip_seconds(20);
+    drain_nodes(&mut execution.network, &[2]);
+    execution.cut_off_servers(&[0]);
+    has_crash.then(|| execution.network.stop_node(0));
+    execution.network.start_node(2);
+    execution.network.run_for_ms(30_000);
+    assert_eq!(execution.request_keys(&[1, 2], 8).len(), 8);
+    execution.cut_off_servers(&[2]);
+    has_crash.then(|| execution.network.restore_node(0));
+    execution.network.start_node_with_empty_disk(2);
+    execution.network.run_for_ms(30_000);
+    execution.request_keys(&[0, 2], 8);
+}
+
+/// Servers 0 and 2 see the same as in the case of three servers and empty disks of
+/// `a_zone_that_is_cut_off_while_another_has_drained_stops_no_key`, in which they must bind keys.
+#[test]
+#[should_panic(expected = "has a second room")]
+fn known_issue_a_drained_server_with_an_empty_disk_makes_no_second_room_beside_a_cut_off_one() {
+    check_drained_server_on_both_sides(false);
+}
+
+#[test]
+#[should_panic(expected = "has a second room")]
+fn known_issue_a_drained_server_with_an_empty_disk_makes_no_second_room_beside_a_restarted_one() {
+    check_drained_server_on_both_sides(true);
+}
+
+/// Both sides form a cluster and agree on voters. They meet for `contact_ms`, and are then split in another way.
+fn check_meeting_of_two_lists(seed: u64, contact_ms: u64, final_mask: u32) {
+    let mut network = Network::new(seed);
+    (0..7).for_each(|index| network.add_server(index % 3, 1));
+    network.config.seed_addresses = network.nodes.iter().map(|node| node.member.peer_address).collect();
+    let execution = &mut Execution::new(network, format!("seed {seed}, {contact_ms} ms, mask {final_mask:b}"));
+    execution.cut_off_servers(&[0, 1, 2]);
+    (0..7).for_each(|index| execution.network.start_node(index));
+    execution.network.run_for_ms(5000);
+    for (side, key_indices) in execution.list_sides().iter().zip([0..4, 4..8]) {
+        assert_eq!(execution.request_listed_keys(side, Vec::from_iter(key_indices)).len(), 4);
+    }
+    execution.network.nodes.iter_mut().for_each(|node| node.side = 0);
+    execution.network.wait_until_converged(10_000);
+    execution.network.run_for_ms(contact_ms);
+    execution.cut_off_servers(&Vec::from_iter((0..7).filter(|index| final_mask >> index & 1 == 1)));
+    execution.network.run_for_ms(20_000);
+    execution.list_sides().iter().for_each(|side| _ = execution.request_keys(side, 16));
+    execution.network.nodes.iter_mut().for_each(|node| node.side = 0);
+    execution.network.run_for_ms(20_000);
+    assert_eq!(execution.request_keys(&[0, 3], 24).len(), 24, "{}", execution.description);
+}
+
+#[test]
+fn two_lists_that_meet_become_one_and_keep_their_keys() {
+    for final_mask in (1..1 << 6).step_by(3) {
+        [0, 200, 3000].into_iter().for_each(|ms| check_meeting_of_two_lists(final_mask.into(), ms, final_mask));
+    }
+}
