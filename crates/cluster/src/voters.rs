@@ -7,7 +7,7 @@ mod agreement;
 mod file;
 mod plan;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use framelog_protocol::{MemberId, NodeId, ServerId};
 use serde::{Deserialize, Serialize};
@@ -190,20 +190,66 @@ impl View {
     }
 }
 
+fn list_zones(voters: &[Voter]) -> BTreeSet<[u8; 4]> {
+    voters.iter().map(|voter| voter.zone_hash).collect()
+}
+
 /// Returns whether the included voters have more than half of the weight, or half with the lowest server id.
-/// Of three or more zones none weighs half, so that the others are a majority without it.
+/// Of three or more zones none weighs half, so that the others are a majority without it. There a drained voter weighs
+/// half as much as another, so that it outweighs no running one.
 pub(crate) fn is_weighted_majority(voters: &[Voter], is_included: impl Fn(&Voter) -> bool) -> bool {
     const TOLERANCE: f64 = 1e-6;
-    // The numbers of all and of included voters.
+    let has_three_zones = list_zones(voters).len() >= 3;
+    // The weights of all and of included voters.
     let mut zones = BTreeMap::<_, (f64, f64)>::new();
+    let (mut total_weight, mut min_weight) = (0.0, 1.0_f64);
     for voter in voters {
+        let weight = if has_three_zones && voter.disk_id.is_none() { 0.5 } else { 1.0 };
         let zone = zones.entry(voter.zone_hash).or_default();
-        *zone = (zone.0 + 1.0, zone.1 + f64::from(is_included(voter)));
+        *zone = (zone.0 + weight, zone.1 + weight * f64::from(is_included(voter)));
+        (total_weight, min_weight) = (total_weight + weight, min_weight.min(weight));
     }
-    let get_margin = |&(size, included_count): &(f64, f64)| {
-        let weight = if zones.len() >= 3 { size.min(voters.len() as f64 - size - 0.5) } else { size };
-        weight * (2.0 * included_count / size - 1.0)
+    let get_margin = |&(size, included_size): &(f64, f64)| {
+        let weight = if has_three_zones { size.min(total_weight - size - min_weight / 2.0) } else { size };
+        weight * (2.0 * included_size / size - 1.0)
     };
     let margin: f64 = zones.values().map(get_margin).sum();
     margin > TOLERANCE || margin > -TOLERANCE && voters.first().is_some_and(is_included)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Calls `check` with every list of up to three voters in each of three zones, and one drained voter in any zone.
+    fn check_lists(check: impl Fn(&[Voter])) {
+        for sizes in (0..64u8).map(|bits| [bits & 3, bits >> 2 & 3, bits >> 4]) {
+            for drained_zone in 0..4 {
+                let zones = (0..3).flat_map(|zone| std::iter::repeat_n(zone, sizes[usize::from(zone)].into()));
+                let entries = zones.map(|zone| (zone, Some([0; 4]))).chain([(drained_zone, None)]);
+                check(&Vec::from_iter(entries.zip(0..).map(|((zone, disk_id), id)| Voter {
+                    server_id: ServerId(id),
+                    zone_hash: [zone; 4],
+                    disk_id,
+                })));
+            }
+        }
+    }
+
+    #[test]
+    fn exactly_one_side_of_every_partition_is_a_majority() {
+        check_lists(|voters| {
+            let is_majority = |mask: u32| is_weighted_majority(voters, |voter| mask >> voter.server_id.0 & 1 == 1);
+            (0..1 << voters.len()).for_each(|mask| assert_ne!(is_majority(mask), is_majority(!mask), "{voters:?}"));
+        });
+    }
+
+    #[test]
+    fn no_zone_of_three_or_more_is_a_majority() {
+        check_lists(|voters| {
+            let zones = list_zones(voters);
+            let is_majority = |zone: &[u8; 4]| is_weighted_majority(voters, |voter| voter.zone_hash == *zone);
+            assert!(zones.len() < 3 || !zones.iter().any(is_majority), "{voters:?}");
+        });
+    }
 }

@@ -1,10 +1,10 @@
 //! Which servers should be the voters. Any choice is safe; this one decides which later failures leave a majority.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use framelog_protocol::{NodeId, ServerId};
 
-use super::{Voter, is_weighted_majority};
+use super::{Voter, is_weighted_majority, list_zones};
 use crate::NodeState;
 use crate::membership::VOTER_LIFETIME_US;
 use crate::view::{View, hash_node_id};
@@ -73,17 +73,15 @@ pub(super) fn plan_voters(
     voters.extend(spare.map(|voter| Voter { disk_id: voter.disk_id.filter(|_| is_missing(voter)), ..*voter }));
     voters.sort_unstable_by_key(|voter| voter.server_id);
     // A missing voter causes no change at first, but is not part of one that has another cause. Three of four
-    // could lose no further server, but without the last voter of a zone another zone could be the majority.
-    let is_tie_avoidable =
-        (voters.len(), current_voters.len()) == (3, 4) && list_zones(&voters) == list_zones(current_voters);
+    // could lose no further server, but without the last voter of a zone another zone could be the majority. A fourth
+    // that has just joined may be its replacement, whose change would have dropped it had the failure been known.
+    let has_new_fourth_voter = view.voters.iter_recent_lists().any(|list| list.len() == 3);
+    let is_tie_avoidable = (voters.len(), current_voters.len()) == (3, 4)
+        && (has_new_fourth_voter || list_zones(&voters) == list_zones(current_voters));
     let is_unchanged = !is_tie_avoidable
         && voters.iter().all(|voter| current_voters.contains(voter))
         && current_voters.iter().all(|voter| voters.contains(voter) || is_missing(voter) && is_expected_back(voter));
     (!is_unchanged && !voters.is_empty()).then_some(voters)
-}
-
-fn list_zones(voters: &[Voter]) -> BTreeSet<[u8; 4]> {
-    voters.iter().map(|voter| voter.zone_hash).collect()
 }
 
 /// Returns whether the absent `spare` adds a third zone to `voters`, which can lose any one server without it.

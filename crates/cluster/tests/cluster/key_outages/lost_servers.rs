@@ -118,18 +118,22 @@ fn a_deploy_without_drains_just_after_a_crash_keeps_the_majority() {
     assert_eq!(Execution::new(network, String::new()).request_keys(&[0, 3], 16).len(), 16);
 }
 
+/// The zone of the last server is scaled in, and 30 s later two others crash. Three in one zone cannot go on, because
+/// they may be cut off while the scaled-in zone returns.
 #[test]
-#[should_panic(expected = "three of five servers refuse keys")]
-fn known_issue_keys_resume_after_two_crashes_that_follow_the_scale_in_of_a_zone() {
-    let mut network = Network::new(0);
-    [0, 0, 0, 1, 1, 2].into_iter().for_each(|zone_index| network.add_server(zone_index, 1));
-    network.run_for_ms(20_000);
-    drain_nodes(&mut network, &[5]);
-    network.run_for_ms(30_000);
-    [2, 3].into_iter().for_each(|index| network.stop_node(index));
-    network.run_for_ms(90_000);
-    let key_count = Execution::new(network, String::new()).request_keys(&[0, 4], 16).len();
-    assert_eq!(key_count, 16, "three of five servers refuse keys");
+fn keys_resume_after_two_crashes_that_follow_the_scale_in_of_a_zone() {
+    for crashed_indices in (0..3).flat_map(|first| (first + 1..5).map(move |second| [first, second])) {
+        let mut network = Network::new(0);
+        [0, 0, 0, 1, 1, 2].into_iter().for_each(|zone_index| network.add_server(zone_index, 1));
+        network.run_for_ms(20_000);
+        drain_nodes(&mut network, &[5]);
+        network.run_for_ms(30_000);
+        crashed_indices.into_iter().for_each(|index| network.stop_node(index));
+        network.run_for_ms(90_000);
+        let execution = &mut Execution::new(network, String::new());
+        let key_count = execution.request_keys(&execution.list_sides()[0], 16).len();
+        assert_eq!(key_count, 16, "keys are refused after the crash of {crashed_indices:?}");
+    }
 }
 
 /// Five servers drain in turn. The first four start on one side of a partition, and the last with a new one on the other.
@@ -163,4 +167,38 @@ fn keys_outlast_the_loss_of_the_larger_zone_just_after_an_outage_of_one_of_four_
     network.start_node(1);
     network.run_for_ms(25_000);
     assert_eq!(Execution::new(network, String::new()).request_keys(&[1, 2], 16).len(), 16);
+}
+
+/// Node 2 of three zones dies, and is replaced in `zone_index` before its death is detected.
+fn check_death_after_replacement_in_zone(zone_index: usize, second_index: usize) {
+    let mut network = Network::new(0).with_servers(3);
+    network.run_for_ms(20_000);
+    network.stop_node(2);
+    network.add_server(zone_index, 1);
+    network.run_for_ms(30_000);
+    network.stop_node(second_index);
+    network.run_for_ms(20_000);
+    let indices = Vec::from_iter([0, 1, 3].into_iter().filter(|index| *index != second_index));
+    let key_count = Execution::new(network, String::new()).request_keys(&indices, 16).len();
+    assert_eq!(key_count, 16, "replacement in zone {zone_index}, second death of node {second_index}");
+}
+
+#[test]
+fn keys_resume_after_a_death_30_s_after_an_immediate_replacement_in_another_zone() {
+    for zone_index in [0, 1, 3] {
+        [0, 1, 3].into_iter().for_each(|index| check_death_after_replacement_in_zone(zone_index, index));
+    }
+}
+
+#[test]
+#[should_panic(expected = "four of six servers refuse keys")]
+fn known_issue_keys_resume_if_a_zone_dies_while_another_is_redeployed_under_new_ids() {
+    let mut network = Network::new(0).with_servers(6);
+    network.run_for_ms(20_000);
+    drain_nodes(&mut network, &[2, 5]);
+    [0, 3].into_iter().for_each(|index| network.stop_node(index));
+    (0..2).for_each(|_| network.add_server(2, 1));
+    network.run_for_ms(90_000);
+    let key_count = Execution::new(network, String::new()).request_keys(&[1, 6], 16).len();
+    assert_eq!(key_count, 16, "four of six servers refuse keys");
 }
