@@ -193,6 +193,16 @@ fn a_replica_that_learns_of_the_end_late_does_not_restart_the_retention() {
     }
 }
 
+/// Checks that server 2, which has just started, has replicas of `room_ids`, and none of them 10 s later.
+fn assert_restored_replicas_are_discarded(simulation: &mut Simulation, room_ids: &[RoomId]) {
+    simulation.run_for_s(1);
+    let has_replica =
+        |simulation: &Simulation| simulation.list_room_ids(2).iter().any(|room_id| room_ids.contains(room_id));
+    assert!(has_replica(simulation));
+    simulation.run_for_s(10);
+    assert!(!has_replica(simulation), "an expired room is paused");
+}
+
 /// Server 2 returns after its rooms have ended and expired, and the other disks have been emptied.
 fn check_return_after_expiry(has_drained: bool) {
     let mut simulation = start_cluster(3, 2, &format!("{SMALL_ROOM}, match_length_s = 30, start_at_warmup = true"));
@@ -213,12 +223,7 @@ fn check_return_after_expiry(has_drained: bool) {
     if has_drained {
         simulation.servers[2].threads[0].node.mark_restored_rooms_drained();
     }
-    simulation.run_for_s(1);
-    let has_replica =
-        |simulation: &Simulation| simulation.list_room_ids(2).iter().any(|room_id| room_ids.contains(room_id));
-    assert!(has_replica(&simulation));
-    simulation.run_for_s(10);
-    assert!(!has_replica(&simulation), "an expired room is paused");
+    assert_restored_replicas_are_discarded(&mut simulation, &room_ids);
 }
 
 #[test]
@@ -241,12 +246,7 @@ fn a_crashed_server_discards_the_replicas_that_the_running_members_have_deleted(
     // The tombstones last for 30 minutes, and the records for an hour.
     simulation.run_for_s(3700);
     simulation.start_server(2, DiskState::Intact);
-    simulation.run_for_s(1);
-    let has_replica =
-        |simulation: &Simulation| simulation.list_room_ids(2).iter().any(|room_id| room_ids.contains(room_id));
-    assert!(has_replica(&simulation));
-    simulation.run_for_s(10);
-    assert!(!has_replica(&simulation), "an expired room is paused");
+    assert_restored_replicas_are_discarded(&mut simulation, &room_ids);
 }
 
 #[test]
