@@ -68,10 +68,12 @@ pub struct NetworkStats {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Lifecycle {
     Active,
-    /// The leave request is repeated until the server confirms it, for at most this many more rounds.
+    /// The leave request is repeated until the server confirms it, or `is_leave_overdue`.
     Leaving {
-        /// By then the seats have expired if no request has arrived. The first request sets it.
-        deadline_us: Option<u64>,
+        /// When the first request was sent.
+        start_us: Option<u64>,
+        /// When the latest message of a replica arrived.
+        answer_us: u64,
     },
     Left,
     /// The game has all frames, and the last acknowledgement is yet to be sent.
@@ -325,7 +327,7 @@ impl Session {
         if self.lifecycle == Lifecycle::Active {
             self.next_round_us = self.now_us;
             self.lifecycle = match self.is_departure_pending() {
-                true => Lifecycle::Leaving { deadline_us: None },
+                true => Lifecycle::Leaving { start_us: None, answer_us: 0 },
                 false => Lifecycle::Left,
             };
         }

@@ -69,6 +69,9 @@ impl Session {
         if let Some(refusal) = message.refusal {
             return self.handle_refusal(refusal);
         }
+        if let Lifecycle::Leaving { answer_us, .. } = &mut self.lifecycle {
+            *answer_us = now_us;
+        }
         self.is_seated |= message.is_seated;
         self.downlink_loss.handle_arrival(lost_count);
         self.link_quality.handle_arrival(lost_count);
@@ -232,14 +235,24 @@ impl Session {
             now_us + if self.is_spectator() { SPECTATOR_ROUND_INTERVAL_US } else { IDLE_ROUND_INTERVAL_US };
         self.lifecycle = match self.lifecycle {
             Lifecycle::Ending if self.rollback.requests.is_drained() => Lifecycle::Ended,
-            Lifecycle::Leaving { deadline_us } => {
-                match deadline_us.unwrap_or(now_us + self.settings.get_reconnect_window_us()) {
-                    deadline_us if now_us >= deadline_us || !self.is_departure_pending() => Lifecycle::Left,
-                    deadline_us => Lifecycle::Leaving { deadline_us: Some(deadline_us) },
+            Lifecycle::Leaving { start_us, answer_us } => {
+                let start_us = start_us.unwrap_or(now_us);
+                match self.is_departure_pending() && !self.is_leave_overdue(now_us, start_us, answer_us) {
+                    true => Lifecycle::Leaving { start_us: Some(start_us), answer_us },
+                    false => Lifecycle::Left,
                 }
             }
             lifecycle => lifecycle,
         };
+    }
+
+    /// Returns whether a leave that began at `start_us` ends unconfirmed. No seat expires in a pause, so it waits for the
+    /// pause timeout, unless the reconnect window has passed since `answer_us` and no outcome would be lost.
+    fn is_leave_overdue(&mut self, now_us: u64, start_us: u64, answer_us: u64) -> bool {
+        let (duration_us, window_us) = (now_us.saturating_sub(start_us), self.settings.get_reconnect_window_us());
+        let timeout_us = u64::from(self.update_pause_timeout_ms(duration_us)) * 1000;
+        let may_have_expired = now_us >= answer_us + window_us && !self.has_unlogged_outcome();
+        duration_us >= window_us && (may_have_expired || duration_us >= timeout_us)
     }
 
     fn send_round(&mut self, round: &Round, datagrams: &mut DatagramQueue, observer: &mut impl Observer) {

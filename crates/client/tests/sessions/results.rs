@@ -255,3 +255,44 @@ fn outcome_of_a_game_that_catches_up_after_the_end_is_refused() {
     assert!(session.get_history().unwrap().has_ended() && !session.is_closed());
     assert_eq!(session.submit_outcome(0, "draw"), Err(framelog_client::ActionError::NotPlaying));
 }
+
+#[test]
+fn leave_and_outcome_outlast_a_pause_that_exceeds_the_reconnect_window() {
+    for (outage_ms, has_outcome) in [(100, false), (100, true), (25_000, true)] {
+        let mut world = start_match(SETTINGS.with_seat_count(3), [Feature::Outcomes]);
+        // The recovery waits for this player.
+        world.players[2].set_link_up(false);
+        world.is_running = [false; 3];
+        if has_outcome {
+            submit_outcome_and_leave(&mut world, 0)
+        } else {
+            world.players[0].session.leave()
+        }
+        world.run_for_ms(outage_ms);
+        (0..3).for_each(|index| world.restart_node(index));
+        world.is_running = [true; 3];
+        world.run_for_ms(23_000);
+        assert!(world.players[0].session.is_closed());
+        let info = inspect_room(&mut world);
+        assert_eq!(
+            (info.seats[0], info.outcomes.map(|tally| tally.agreeing_seats)),
+            (SeatStatus::Left, has_outcome.then_some(SeatSet(1))),
+            "outage_ms is {outage_ms}"
+        );
+    }
+}
+
+#[test]
+fn leave_gives_up_at_the_pause_timeout() {
+    let config = SessionConfig { pause_timeout_ms: 25_000, ..SessionConfig::default() };
+    let mut world = World::with_players(SETTINGS.with_features([Feature::Outcomes].into()), config);
+    world.run_for_ms(1500);
+    world.is_running = [true, false, false];
+    world.players[0].set_link_up(false);
+    submit_outcome_and_leave(&mut world, 0);
+    world.players[1].session.leave();
+    for (duration_ms, is_closed) in [(24_900, false), (200, true)] {
+        world.run_for_ms(duration_ms);
+        assert_eq!([0, 1].map(|index| world.players[index].session.is_closed()), [is_closed; 2]);
+    }
+}
