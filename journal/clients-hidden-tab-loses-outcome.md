@@ -6,7 +6,7 @@
 
 **Fix.** The last checksum makes a round due. A browser session sends it in a microtask after `pollRequests`, and `UdpSession` when the requests are drained.
 
-In a room with outcomes, `UdpSession` does that only if the game has submitted one. The final checksums can end the match, and a game may submit its outcome after its requests. A native loop of 1 Hz that does so still reports a second later.
+In a room with outcomes, `UdpSession` does that only if the game has submitted one. The final checksums can end the match, and a game may submit its outcome after its requests. That case has [a fix of its own](slow-loop-reports-outcome-late.md).
 
 **Test.** `last_checksum_is_due_as_soon_as_the_game_has_reported_it` fails without the fix. In the tester's script 18 of 20 results now agree, on an overloaded machine. In one the tab reported after 2.9 s, and in one a visible page was silent.
 

@@ -116,6 +116,18 @@ impl UdpSession {
         let _ = self.send_datagrams();
     }
 
+    /// Like [`Session::submit_outcome`]. After the last frame's requests, it also sends the outcome without blocking.
+    pub fn submit_outcome(&mut self, frame: u32, outcome: &str) -> Result<(), ActionError> {
+        self.session.submit_outcome(frame, outcome).inspect(|()| self.send_final_report())
+    }
+
+    /// The next `advance` of a slow game loop may come after the leader's timeout.
+    fn send_final_report(&mut self) {
+        if self.session.has_final_report() {
+            let _ = self.send_datagrams();
+        }
+    }
+
     fn resolve_names(&mut self) {
         while let Some((host, addresses)) = self.resolver.poll_result() {
             self.session.handle_lookup_result(&host, &addresses);
@@ -196,10 +208,7 @@ impl RequestSource for UdpSession {
     fn poll_request(&mut self) -> Option<Request<'_>> {
         if let Some(start_time) = self.request_start_time.take_if(|_| !self.session.has_requests()) {
             self.session.report_request_time(start_time.elapsed().as_micros().try_into().unwrap_or(u32::MAX));
-            // The next `advance` of a slow game loop may come after the leader's timeout.
-            if self.session.has_final_report() {
-                let _ = self.send_datagrams();
-            }
+            self.send_final_report();
         }
         self.session.poll_request()
     }

@@ -100,7 +100,7 @@ pub unsafe extern "C" fn framelog_session_submit_outcome(
 ) -> FramelogStatus {
     unsafe {
         guard_session_call(session, |session| {
-            session.core.get_live_session()?.submit_outcome(frame, read_text("outcome", outcome)?)?;
+            session.core.submit_outcome(frame, read_text("outcome", outcome)?)?;
             Ok(FramelogStatus::Ok)
         })
     }

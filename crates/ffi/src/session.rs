@@ -127,6 +127,14 @@ impl Core {
         result.map_err(Error::from_argument)
     }
 
+    pub fn submit_outcome(&mut self, frame: u32, outcome: &str) -> Result<()> {
+        Ok(match self {
+            #[cfg(feature = "udp")]
+            Self::Udp(session) => session.submit_outcome(frame, outcome),
+            _ => self.get_live_session()?.submit_outcome(frame, outcome),
+        }?)
+    }
+
     pub fn advance(&mut self) -> Result<FramelogAdvanceReport> {
         Ok(match self {
             #[cfg(feature = "udp")]

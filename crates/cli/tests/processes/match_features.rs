@@ -285,3 +285,21 @@ fn two_restarted_servers_recover_after_a_kick_that_no_roommate_has_received() {
     game.players[0].session.set_ready();
     play_until(&mut game.players, "a frame is confirmed", |players| !players[0].second_seat_inputs.is_empty());
 }
+
+#[test]
+fn outcome_after_the_last_requests_is_sent_without_a_further_advance() {
+    let mut game = Match::create(1, json!({"features": ["outcomes"], "frame_limit": 30}));
+    let mut session = UdpSession::connect(&game.tokens[0], SessionConfig::default()).unwrap();
+    wait_until("the game has confirmed the last frame", || {
+        let report = session.advance();
+        while let Some(request) = session.poll_request() {
+            if let Request::ReportChecksum { frame, .. } = request {
+                session.report_checksum(frame, 7);
+            }
+        }
+        report.confirmed_frame_count == 30 && session.get_history().unwrap().has_all_frames()
+    });
+    session.submit_outcome(29, "draw").unwrap();
+    wait_until("the room has a result", || game.call_api("/result", None).0 == 200);
+    assert_eq!(game.call_api("/result", None).1["outcome"]["agreeing_seats"], json!([0]));
+}

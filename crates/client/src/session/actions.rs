@@ -83,7 +83,11 @@ impl Session {
         if frame >= self.rollback.get_confirmed_frame_count() {
             return Err(ActionError::UnconfirmedFrame { frame });
         }
+        let is_new = !self.has_outcome();
         let is_set = self.outbox.get_or_insert_default().set_outcome(Outcome { frame, text: outcome.to_owned() });
+        if is_new && self.log.has_all_frames() {
+            self.next_round_us = self.now_us;
+        }
         is_set.then_some(()).ok_or(ActionError::OutcomeChanged)
     }
 
@@ -110,18 +114,21 @@ impl Session {
         !self.is_spectator() && (!self.log.has_all_frames() || (self.has_unlogged_outcome() && !self.log.has_ended()))
     }
 
-    pub(super) fn has_unlogged_outcome(&self) -> bool {
+    fn has_outcome(&self) -> bool {
         self.outbox.as_ref().is_some_and(|outbox| outbox.get_outcome_action().is_some())
+    }
+
+    pub(super) fn has_unlogged_outcome(&self) -> bool {
+        self.has_outcome()
             && self.get_history().is_some_and(|history| history.get_outcome(self.get_local_seats()).is_none())
     }
 
     /// Returns whether the game has supplied all that the leader awaits after the last frame.
     #[cfg(feature = "udp")]
     pub(crate) fn has_final_report(&self) -> bool {
-        let has_outcome = self.outbox.as_ref().is_some_and(|outbox| outbox.get_outcome_action().is_some());
         self.lifecycle == Lifecycle::Active
             && self.rollback.has_all_checksums()
-            && (has_outcome || !self.settings.features.contains(Feature::Outcomes))
+            && (self.has_outcome() || !self.settings.features.contains(Feature::Outcomes))
     }
 
     /// Returns no bytes if the game has submitted no outcome.
