@@ -16,5 +16,5 @@ samples, in which jitter cancels out. That limit has no test of its own, and the
 
 **Cost.** None without an absent seat.
 
-**Open.** After the last frame each replica counts the rest of the window on its own clock: `known_issue_a_fast_clock_does_not_shorten_the_window_after_the_end`. A slow leader lengthens the window, as it slows the match.
+**Limits.** The time after the last frame has [a fix of its own](fast-clock-shortens-window-after-the-end.md). A slow leader lengthens the window, as it slows the match.
 If all three clocks are equally fast, no server can tell that from a longer absence.

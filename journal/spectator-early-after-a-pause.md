@@ -19,4 +19,4 @@ The reports are repeated once a second in a room with a delayed spectator. A dep
 
 **Cost.** One message to each follower after a stall, and up to eight a second with a delayed spectator.
 
-**Limit.** A replica keeps eight late frames, in memory. If all three restart during a spectator's delay, an earlier burst can come early by what it exceeds that second pause.
+**Limit.** A replica keeps eight late frames, [also across a restart](spectator-early-after-a-restart.md).

@@ -61,7 +61,7 @@ pub const MAX_FIRST_PAYLOAD_BYTES: usize = 700;
 pub const MAX_DISK_BOOT_COUNT: usize = 128;
 
 /// How many values [`Replica::set_note`] keeps: one for each seat, and the rest for the room.
-pub const MAX_NOTE_COUNT: usize = framelog_protocol::MAX_SEAT_COUNT + 32;
+pub const MAX_NOTE_COUNT: usize = framelog_protocol::MAX_SEAT_COUNT + 48;
 
 /// The size limit of a log, including the length prefixes.
 pub const MAX_LOG_BYTES: usize = 1 << 31;

@@ -6,9 +6,10 @@
 
 use arrayvec::ArrayVec;
 use framelog_protocol::{ChecksumBatch, DecodeError, Entry, Reader, SeatSet, Writer};
-use framelog_replication::{Log, MAX_NOTE_COUNT, Replica};
+use framelog_replication::{Log, Replica};
 
 use crate::Host;
+use crate::ages::FIRST_LATE_FRAME_NOTE_INDEX;
 
 /// How many of the newest frames accept reports.
 pub(crate) const FRAME_CAPACITY: u32 = 256;
@@ -16,7 +17,7 @@ pub(crate) const FRAME_CAPACITY: u32 = 256;
 pub(crate) const MAX_SIDE_COUNT: usize = 16;
 const NOTE_COUNT: usize = 2 + MAX_SIDE_COUNT;
 const FIRST_NOTE_INDEX: usize = 24;
-const _: () = assert!(FIRST_NOTE_INDEX + NOTE_COUNT <= MAX_NOTE_COUNT);
+const _: () = assert!(FIRST_NOTE_INDEX + NOTE_COUNT <= FIRST_LATE_FRAME_NOTE_INDEX);
 
 /// The differences that a leader has found. A tie can stay undecided until the match ends, so each replica stores this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -23,6 +23,7 @@
 mod ages;
 mod agreed_frames;
 mod checksum_handover;
+mod clock_drift;
 mod closure_confirmation;
 mod committed;
 mod delivery;

@@ -18,6 +18,7 @@ use self::handshake_allowances::HandshakeAllowances;
 pub(crate) use self::sessions::ClaimVerdict;
 use self::sessions::Sessions;
 use crate::Host;
+use crate::clock_drift::ClockDrift;
 use crate::committed::{CommittedLog, LogChanges, StopAge};
 use crate::message::{ContactReport, RoomMessage, Sender};
 use crate::sequencer::{Schedule, get_presence_timeout_us};
@@ -284,6 +285,17 @@ struct ColdState {
     is_last_replica: bool,
     /// The generation of each seat that its bit in `finished_seats` is about.
     finished_generations: [u8; MAX_SEAT_COUNT],
+    /// Present from the last frame on.
+    final_drift: Option<Box<FinalDrift>>,
+}
+
+/// The drift of the local clock while it alone ends the windows.
+#[derive(Debug)]
+struct FinalDrift {
+    clock_drift: ClockDrift,
+    start_us: u64,
+    /// The part of the excess since `start_us` by which the windows have been extended.
+    discounted_us: u64,
 }
 
 impl Presence {
@@ -650,6 +662,23 @@ impl Presence {
             let remaining_allowance_us = allowance_us.saturating_sub(now.room_time_us.saturating_sub(end_room_time_us));
             let end_us = now.convert_window_end(end_room_time_us, history) + remaining_allowance_us;
             player.indirect.end_us = player.indirect.end_us.max(end_us);
+        }
+    }
+
+    /// Keeps a fast local clock from shortening the windows after the last frame. A window that has passed stays closed.
+    pub fn discount_clock_drift(&mut self, now_us: u64, history: &History, replica: &Replica, host: &impl Host) {
+        if !history.has_all_frames() {
+            self.cold.final_drift = None;
+            return;
+        }
+        let drift = self.cold.final_drift.get_or_insert_with(|| {
+            Box::new(FinalDrift { clock_drift: ClockDrift::default(), start_us: now_us, discounted_us: 0 })
+        });
+        let excess_us = drift.clock_drift.measure_excess_us(now_us, now_us - drift.start_us, replica, host);
+        let extension_us = excess_us.saturating_sub(drift.discounted_us);
+        drift.discounted_us += extension_us;
+        for player in self.players.iter_mut().filter(|player| extension_us > 0 && now_us < player.get_window().end_us) {
+            player.indirect.end_us = player.get_window().end_us + extension_us;
         }
     }
 

@@ -39,6 +39,8 @@ pub struct Room {
     due_stages: StageSet,
     /// Changes with the leader, the members and the phase.
     status_version: u32,
+    /// Until this time the frames after a late one may be committed faster than the tick rate.
+    burst_end_us: u64,
     leadership: Leadership,
     committed: CommittedLog,
     relay: Relay,
@@ -80,6 +82,7 @@ impl Room {
             timers: Timers::default(),
             due_stages: StageSet::default(),
             status_version: 0,
+            burst_end_us: 0,
             cold: Box::default(),
         }
     }
@@ -398,6 +401,9 @@ impl Room {
             if !self.leadership.is_leaderless() {
                 self.cold.recovery.handle_leader();
             }
+        }
+        if now_us < self.burst_end_us && self.committed.get_frame_count() != old_frame_count {
+            self.store_late_frames(host);
         }
         if self.committed.is_settled() != was_settled {
             self.due_stages.insert(StageSet::ALL_WORK);

@@ -251,3 +251,65 @@ fn follower_that_misses_the_report_of_late_frames_keeps_their_delay() {
     assert_even_playback(&world);
     assert!(times_us[1][first_frame] - times_us[0][first_frame] >= 3_900_000);
 }
+
+/// Returns a match with a delay of 8 s, in which a pause of 3 s has just ended, and the first frame after that pause.
+fn pause_slow_match(frame_limit: u32, times_us: &mut [Vec<u64>; 2]) -> (World, usize) {
+    let mut world = start_match(SETTINGS.with_tick_hz(10).with_frame_limit(frame_limit), 8000);
+    world.is_running = [false; 3];
+    record_receipt_times(&mut world, 3000, times_us);
+    world.is_running = [true; 3];
+    (world, times_us[0].len())
+}
+
+#[test]
+fn late_frames_keep_their_delay_across_a_restart_of_all_nodes() {
+    for (frame_limit, restart_ms) in [(1000, 600), (1000, 2000), (1000, 6000), (130, 2500), (130, 3900)] {
+        let mut times_us = Default::default();
+        let (mut world, first_frame) = pause_slow_match(frame_limit, &mut times_us);
+        record_receipt_times(&mut world, restart_ms, &mut times_us);
+        (0..3).for_each(|index| world.restart_node(index));
+        record_receipt_times(&mut world, 1500, &mut times_us);
+        world.measure_for_ms(0);
+        record_receipt_times(&mut world, 9000 - restart_ms, &mut times_us);
+        assert_even_playback(&world);
+        let delay_ms = (times_us[1][first_frame] - times_us[0][first_frame]) / 1000;
+        assert!((7900..9100).contains(&delay_ms), "the delay is {delay_ms} ms for {:?}", (frame_limit, restart_ms));
+    }
+}
+
+#[test]
+#[should_panic(expected = "and has_forged_receipt is false")]
+fn known_issue_forged_acknowledgements_release_no_late_frames() {
+    for has_forged_receipt in [false, true] {
+        let mut times_us = Default::default();
+        let (mut world, first_frame) = pause_slow_match(1000, &mut times_us);
+        // The frames that follow a false acknowledgement wait in the client for those that the next true one fetches.
+        for step in 0..14 {
+            world.players[2].edit_upstream = Box::new(move |message| {
+                let lead_count = if step % 2 == 0 { 8 } else { 0 };
+                (message.acknowledged_length, message.gaps) = (message.acknowledged_length + lead_count, None);
+                message.witness = message.witness.filter(|_| has_forged_receipt);
+                message.witness.iter_mut().for_each(|witness| witness.length += lead_count);
+            });
+            record_receipt_times(&mut world, 300, &mut times_us);
+        }
+        world.players[2].edit_upstream = Box::new(|_| ());
+        record_receipt_times(&mut world, 5000, &mut times_us);
+        let delay_ms = (times_us[1][first_frame] - times_us[0][first_frame]) / 1000;
+        assert!(delay_ms >= 7900, "the delay is {delay_ms} ms, and has_forged_receipt is {has_forged_receipt}");
+    }
+}
+
+#[test]
+fn follower_that_has_lagged_does_not_stall_a_spectator_that_moves_to_it() {
+    let mut world = start_match(SETTINGS, 4000);
+    let (lagging, serving) = ((world.get_leader() + 1) % 3, (world.get_leader() + 2) % 3);
+    world.has_peer_link[lagging] = false;
+    world.run_for_ms(2000);
+    world.has_peer_link[lagging] = true;
+    world.measure_for_ms(400);
+    world.players[2].uplink.is_blocked = [0, 1, 2].map(|index| index != lagging);
+    world.players[2].downlink.is_blocked[serving] = true;
+    world.run_for_ms(3000);
+    assert_even_playback(&world);
+}

@@ -3,8 +3,8 @@
 //! The frames after such a one follow faster than the tick rate, so a delay that counts frames would release them early.
 //! Only the leader can tell them from a replica's own lag, so it reports them. See `journal/spectator-early-after-a-pause.md`.
 
-use framelog_protocol::RoomSettings;
-use framelog_replication::Replica;
+use framelog_protocol::{History, RoomSettings};
+use framelog_replication::{MAX_NOTE_COUNT, Replica};
 
 use crate::Host;
 use crate::message::RoomMessage;
@@ -15,6 +15,10 @@ pub(crate) const MIN_LATENESS_US: u64 = 100_000;
 const MAX_FRAME_COUNT: usize = 8;
 /// Exceeds the interval at which the leader repeats its reports.
 const REPORT_TIMEOUT_US: i64 = 1_300_000;
+/// Each frame has two notes: its number, and by how many milliseconds its origin follows that of the newest frame.
+pub(crate) const FIRST_LATE_FRAME_NOTE_INDEX: usize = MAX_NOTE_COUNT - 2 * MAX_FRAME_COUNT;
+/// A smaller change of a note is the jitter of commits, and is not written.
+const NOTE_TOLERANCE_MS: u32 = 30;
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct LateFrame {
@@ -27,6 +31,11 @@ impl LateFrame {
     /// Returns when frame 0 would have been committed if all frames up to this one had kept the tick rate.
     fn get_origin_us(self, settings: &RoomSettings) -> i64 {
         self.commit_us - settings.get_frame_time_us(self.frame) as i64
+    }
+
+    /// Returns the newest frame of `history`, as if it was committed at `commit_us`.
+    pub fn from_newest_frame(history: &History, commit_us: i64) -> Self {
+        Self { frame: history.get_frame_count().saturating_sub(1), commit_us }
     }
 
     pub fn send_report(self, now_us: u64, replica: &Replica, host: &mut impl Host) {
@@ -43,6 +52,14 @@ pub(crate) struct LateFrames {
     local_frame: Option<(u32, u32)>,
     /// The frame that this replica has committed late as a follower. It counts until a lost report would have been repeated.
     unreported_frame: Option<LateFrame>,
+    /// By how much the frames may be dated too late, because a restart has taken their times from a stored age.
+    pub restart_error_us: u64,
+}
+
+fn iter_notes(replica: &Replica) -> impl Iterator<Item = [u32; 2]> {
+    (FIRST_LATE_FRAME_NOTE_INDEX..MAX_NOTE_COUNT)
+        .step_by(2)
+        .map(|index| [replica.get_note(index), replica.get_note(index + 1)])
 }
 
 impl LateFrames {
@@ -89,6 +106,43 @@ impl LateFrames {
         self.find_unreported_frame(now_us as i64)
             .into_iter()
             .for_each(|late_frame| self.insert_frame(late_frame, settings));
+    }
+
+    /// Writes the frames to the disk of `replica`. No local time outlasts a restart, so they are dated by the `newest` frame.
+    pub fn store_frames(
+        &self,
+        newest: LateFrame,
+        settings: &RoomSettings,
+        replica: &mut Replica,
+        host: &mut impl Host,
+    ) {
+        let mut notes = [[0; 2]; MAX_FRAME_COUNT];
+        for (note, late_frame) in notes.iter_mut().zip(&self.frames) {
+            let offset_us = late_frame.get_origin_us(settings) - newest.get_origin_us(settings);
+            if offset_us > MIN_LATENESS_US as i64 {
+                *note = [late_frame.frame, u32::try_from(offset_us / 1000).unwrap_or(u32::MAX)];
+            }
+        }
+        let has_changed =
+            |(new, old): (&[u32; 2], [u32; 2])| new[0] != old[0] || new[1].abs_diff(old[1]) > NOTE_TOLERANCE_MS;
+        if notes.iter().zip(iter_notes(replica)).any(has_changed) {
+            replica.set_notes(FIRST_LATE_FRAME_NOTE_INDEX, notes.into_iter().flatten(), host);
+        }
+    }
+
+    pub fn has_stored_frames(replica: &Replica) -> bool {
+        iter_notes(replica).any(|[_, offset_ms]| offset_ms > 0)
+    }
+
+    /// Reads what [`Self::store_frames`] wrote before a restart.
+    pub fn restore_frames(&mut self, newest: LateFrame, settings: &RoomSettings, replica: &Replica) {
+        for [frame, offset_ms] in iter_notes(replica).filter(|[_, offset_ms]| *offset_ms > 0) {
+            let origin_us = newest.get_origin_us(settings) + i64::from(offset_ms) * 1000;
+            self.insert_frame(
+                LateFrame { frame, commit_us: origin_us + settings.get_frame_time_us(frame) as i64 },
+                settings,
+            );
+        }
     }
 
     /// Repeats the recent reports, and all if the leader `has_delayed_spectator`.

@@ -28,7 +28,7 @@ pub(super) fn get_visible_length(
         return released_length;
     }
     let withheld_count = history.get_settings().count_frames(delay_us).saturating_add(length - released_length + 1);
-    let lead_count = history.get_settings().count_frames(MAX_LEAD_US) + 1;
+    let lead_count = history.get_settings().count_frames(MAX_LEAD_US + committed.ages.late_frames.restart_error_us) + 1;
     let frame_count =
         (committed.ages.late_frames.iter_frame_limits(now_us, u64::from(delay_ms) * 1000, history.get_settings()))
             .filter(|limit| acknowledged_length <= committed.find_frame_length(limit + lead_count))

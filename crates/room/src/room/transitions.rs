@@ -4,7 +4,7 @@ use framelog_protocol::{EndReason, History, INTERNAL_ENTRY_TAG, MemberId, Phase}
 use framelog_replication::EntryRun;
 
 use super::Room;
-use crate::ages::{AGE_REPORT_INTERVAL_US, LateFrame, MIN_LATENESS_US, Milestone};
+use crate::ages::{AGE_REPORT_INTERVAL_US, LateFrame, LateFrames, MIN_LATENESS_US, Milestone};
 use crate::checksum_handover::discard_old_reports;
 use crate::committed::LogChanges;
 use crate::end_confirmation::{has_committed_end, propose_confirmation};
@@ -13,6 +13,9 @@ use crate::role::{Ended, Leader, Role};
 use crate::sequencer::{MAX_UNCOMMITTED_US, Sequencer};
 use crate::timers::Timer;
 use crate::{Host, Stage, StageSet};
+
+/// The frames that players have queued in a pause are confirmed within this time.
+const MAX_BURST_DURATION_US: u64 = 2_000_000;
 
 impl Room {
     /// Takes in that a member has become suspected or live. Run all stages afterwards.
@@ -65,6 +68,13 @@ impl Room {
         self.cold.snapshots.remove_idle_snapshots(now_us);
     }
 
+    /// Compares the local clock with those of the other replicas, for the reconnect windows. Call it once a second.
+    pub fn discount_clock_drift(&mut self, now_us: u64, host: &impl Host) {
+        if let Some(history) = self.committed.get_history() {
+            self.presence.discount_clock_drift(now_us, history, &self.replica, host);
+        }
+    }
+
     /// Discards the stored checksums that no leader will compare. Call it once a second.
     pub fn discard_old_checksums(&mut self) {
         let frame_count = self.get_ended_us().map_or(self.committed.get_frame_count(), |_| u32::MAX);
@@ -92,7 +102,14 @@ impl Room {
         // `advance_transition` starts these again if they still apply.
         self.timers.set(Timer::Recovery, None);
         self.timers.set(Timer::Result, None);
+        let is_first_history = self.committed.ages.get_age_us(Milestone::Creation, now_us).is_none();
         self.committed.start_ages(now_us, changes, &self.replica);
+        if is_first_history {
+            self.restore_late_frames(now_us);
+        }
+        if changes.has_recovered && self.committed.get_history().is_some_and(History::has_all_frames) {
+            self.committed.ages.late_frames.restart_error_us = AGE_REPORT_INTERVAL_US;
+        }
         if self.find_reported_milestone().is_some() && (changes.has_new_status || changes.stop.is_some()) {
             self.timers.set(Timer::AgeReport, Some(now_us));
         }
@@ -240,6 +257,7 @@ impl Room {
         let settings = *history.get_settings();
         let is_after_last_frame = history.has_all_frames() && first_frame == history.get_frame_count();
         if commit_gap_us > settings.get_frame_time_us(1) + MIN_LATENESS_US && !is_after_last_frame {
+            self.burst_end_us = now_us + MAX_BURST_DURATION_US;
             if !self.replica.is_leader() {
                 let late_frame = LateFrame { frame: first_frame, commit_us: now_us as i64 };
                 return self.committed.ages.late_frames.insert_unreported_frame(late_frame, &settings);
@@ -253,6 +271,26 @@ impl Room {
                 &settings,
             );
             late_frame.send_report(now_us, &self.replica, host);
+        }
+    }
+
+    /// Writes the late frames to the disk of a room with a delayed spectator. Call it once a second.
+    #[cold]
+    pub fn store_late_frames(&mut self, host: &mut impl Host) {
+        if let Some(history) = self.committed.get_history().filter(|_| self.cold.final_delivery.has_delayed_spectator())
+        {
+            let newest = LateFrame::from_newest_frame(history, self.committed.get_frame_commit_us() as i64);
+            self.committed.ages.late_frames.store_frames(newest, history.get_settings(), &mut self.replica, host);
+        }
+    }
+
+    fn restore_late_frames(&mut self, now_us: u64) {
+        if LateFrames::has_stored_frames(&self.replica)
+            && let Ok(tail) = self.committed.decode_log(self.replica.get_log())
+        {
+            let age_us = Milestone::LastFrame.get_stored_age_us(&self.replica);
+            let newest = LateFrame::from_newest_frame(&tail, now_us as i64 - age_us as i64);
+            self.committed.ages.late_frames.restore_frames(newest, tail.get_settings(), &self.replica);
         }
     }
 

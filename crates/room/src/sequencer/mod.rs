@@ -6,7 +6,6 @@
 mod actions;
 mod checksum_vote;
 mod checksums;
-mod clock_drift;
 mod deadline;
 mod frames;
 mod input_buffer;
@@ -25,7 +24,6 @@ use framelog_protocol::{
 use framelog_replication::Replica;
 
 use self::checksums::ChecksumComparer;
-use self::clock_drift::ClockDrift;
 use self::frames::FrameCloser;
 pub(crate) use self::inputs::{Inputs, get_presence_timeout_us};
 pub(crate) use self::schedule::Schedule;
@@ -33,6 +31,7 @@ pub use self::schedule::TICK_PHASE_COUNT;
 use self::tail::Tail;
 pub(crate) use self::waits::Waits;
 use crate::Host;
+use crate::clock_drift::ClockDrift;
 use crate::message::Sender;
 use crate::presence::{ClockReading, Presence};
 

@@ -180,9 +180,11 @@ fn reconnect_with_fast_clock(absence_ms: u64, fault_ms: u64, inject_fault: fn(&m
     world.clock_drift_percent[leader] = 10;
     world.run_for_ms(2000);
     world.players[0].set_link_up(false);
+    let return_us = world.now_us + absence_ms * 1000;
     world.run_for_ms(fault_ms);
     inject_fault(&mut world);
-    reconnect_after(&mut world, absence_ms - fault_ms)
+    let remaining_ms = (return_us - world.now_us) / 1000;
+    reconnect_after(&mut world, remaining_ms)
 }
 
 #[test]
@@ -196,7 +198,35 @@ fn fast_clock_of_the_leader_does_not_shorten_the_window() {
 }
 
 #[test]
-#[should_panic(expected = "left: Failed(Refused(RoomEnded))")]
-fn known_issue_a_fast_clock_does_not_shorten_the_window_after_the_end() {
-    assert_eq!(reconnect_with_fast_clock(19_400, 2000, end_room), SessionState::Ended);
+fn fast_clock_does_not_shorten_the_window_after_the_end() {
+    let refusal = SessionState::Failed(SessionError::Refused(Refusal::RoomEnded));
+    for fault_ms in [200, 2000, 6000, 17_000] {
+        assert_eq!(reconnect_with_fast_clock(19_400, fault_ms, end_room), SessionState::Ended, "{fault_ms} ms");
+        assert_eq!(reconnect_with_fast_clock(21_000, fault_ms, end_room), refusal, "{fault_ms} ms");
+    }
+}
+
+#[test]
+fn fast_clock_of_a_follower_does_not_shorten_the_window_after_the_end() {
+    let refusal = SessionState::Failed(SessionError::Refused(Refusal::RoomEnded));
+    for (absence_ms, expected_state) in [(19_400, SessionState::Ended), (21_000, refusal)] {
+        let mut world = World::start_match();
+        let follower = (world.get_leader() + 1) % 3;
+        world.clock_drift_percent[follower] = 10;
+        world.players[0].set_link_up(false);
+        let return_us = world.now_us + absence_ms * 1000;
+        end_room(&mut world);
+        let remaining_ms = (return_us - world.now_us) / 1000;
+        world.run_for_ms(remaining_ms);
+        let is_blocked = [0, 1, 2].map(|index| index != follower);
+        (world.players[0].uplink.is_blocked, world.players[0].downlink.is_blocked) = (is_blocked, is_blocked);
+        world.run_for_ms(2000);
+        assert_eq!(world.players[0].session.get_state(), expected_state);
+    }
+}
+
+#[test]
+#[should_panic(expected = "left: Playing")]
+fn known_issue_a_browser_that_needs_no_handshake_is_refused_after_21_s() {
+    assert_eq!(reconnect_browser((400, 21_000, 0), |_| {}), SEAT_EXPIRED);
 }

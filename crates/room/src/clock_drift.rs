@@ -1,4 +1,4 @@
-//! By how much the leader's clock, and so room time, runs faster than the clocks of all its followers.
+//! By how much this replica's clock runs faster than those of all the others. The leader's clock also drives room time.
 
 use framelog_protocol::MemberId;
 use framelog_replication::Replica;
@@ -12,17 +12,17 @@ const INTERVAL_COUNT: usize = 5;
 const MIN_EXCESS_PERMILLE: u16 = 15;
 
 #[derive(Debug, Default)]
-pub(super) struct ClockDrift {
+pub(crate) struct ClockDrift {
     sample_us: u64,
     peer_clocks_us: Vec<(MemberId, u32)>,
-    /// For each recent interval, the part of it that no follower's clock has counted.
+    /// For each recent interval, the part of it that no peer's clock has counted.
     excesses_permille: [u16; INTERVAL_COUNT],
     /// The sum over all intervals, in which the jitter of heartbeats cancels out.
     total_excess_us: u64,
 }
 
 impl ClockDrift {
-    /// Returns the part of the latest `duration_us` on the local clock that has not passed for any follower.
+    /// Returns the part of the latest `duration_us` on the local clock that has not passed for any peer.
     pub fn measure_excess_us(&mut self, now_us: u64, duration_us: u64, replica: &Replica, host: &impl Host) -> u64 {
         let interval_us = now_us.saturating_sub(self.sample_us);
         if interval_us >= SAMPLE_INTERVAL_US {

@@ -1,0 +1,18 @@
+# A delayed spectator got a burst of frames early after a restart of all servers
+
+**Found by** the author of [the fix for pauses](spectator-early-after-a-pause.md), by reading. On virtual time, a pause of 3 s and then a restart shrank a delay of 8 s to 5.9 s.
+
+**Cause.** The replicas kept the late frames only in memory.
+
+**Fix.** In a room with a delayed spectator, each replica writes them to notes in its WAL. A note has the frame, and by how much it lags the schedule of the newest frame. A restart dates it by the newest frame on the disk, as if the restart had taken no time.
+
+| Option | Verdict |
+|---|---|
+| Store each frame's age once a second | Rejected. A restored age is up to 1 s too low, and a spectator that is ahead of a limit is exempt from it |
+| The offset to the newest frame | Chosen. It changes only during a burst |
+
+The first version still failed after the last frame, where only a stored age dates that frame. After such a recovery a spectator must now be a further second ahead to be exempt.
+
+**Test.** `late_frames_keep_their_delay_across_a_restart_of_all_nodes` fails without the fix.
+
+**Cost.** 16 more notes in a replica's state record, in those rooms only, and a few such records after a stall. The record's format is unchanged. The restart's duration adds to the delay of those frames.
