@@ -278,8 +278,7 @@ fn late_frames_keep_their_delay_across_a_restart_of_all_nodes() {
 }
 
 #[test]
-#[should_panic(expected = "and has_forged_receipt is false")]
-fn known_issue_forged_acknowledgements_release_no_late_frames() {
+fn forged_acknowledgements_release_no_late_frames() {
     for has_forged_receipt in [false, true] {
         let mut times_us = Default::default();
         let (mut world, first_frame) = pause_slow_match(1000, &mut times_us);

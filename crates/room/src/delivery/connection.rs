@@ -69,6 +69,8 @@ struct ColdState {
     transfer_budget_full_us: u64,
     /// The newest upstream sequence at the latest message without a leader.
     takeover_sequence: u16,
+    /// The highest length that a delayed spectator has been sent, or has shown a receipt for.
+    proven_length: u32,
 }
 
 #[derive(Debug)]
@@ -131,7 +133,7 @@ impl Connection {
             claim_count: cookie.claim_count,
             is_established: false,
             wants_relay: false,
-            accepts_receipts: hello.accepts_receipts && !hello.grant.get_seats().is_empty(),
+            accepts_receipts: hello.accepts_receipts && hello.grant != Grant::Spectator { delay_ms: 0 },
             awaits_snapshot: false,
             needs_answer: false,
             is_unsolicited: false,
@@ -159,6 +161,7 @@ impl Connection {
                 is_confirmed: false,
                 transfer_budget_full_us: 0,
                 takeover_sequence: 0,
+                proven_length: 0,
             }),
         }
     }
@@ -208,8 +211,9 @@ impl Connection {
         self.last_received_us
     }
 
-    pub fn get_acknowledged_length(&self) -> u32 {
-        self.window.get_acknowledged_length()
+    /// Returns a length that some replica has released to this delayed spectator. Its acknowledgements could be false.
+    pub fn get_proven_length(&self) -> u32 {
+        if self.is_delayed_spectator() { self.cold.proven_length } else { 0 }
     }
 
     pub fn find_round_trip_us(&self) -> Option<u64> {
@@ -285,6 +289,11 @@ impl Connection {
     #[inline]
     pub fn is_spectator(&self) -> bool {
         matches!(self.grant, Grant::Spectator { .. })
+    }
+
+    #[inline]
+    fn is_delayed_spectator(&self) -> bool {
+        matches!(self.grant, Grant::Spectator { delay_ms: 1.. })
     }
 
     /// Returns whether no recent request for entries has arrived.
@@ -365,6 +374,12 @@ impl Connection {
         upstream.wants_entries |= upstream.is_leaving;
         if sequence.saturating_sub(previous_sequence) > 1 {
             self.loss_report_count = LOSS_REPORT_COUNT;
+        }
+        if self.is_delayed_spectator()
+            && let Some(receipt) = upstream.get_receipt().filter(|receipt| receipt.length > self.cold.proven_length)
+            && host.verify_receipt(receipt)
+        {
+            self.cold.proven_length = receipt.length;
         }
         // A reordered message may hold inputs that no later one repeats, but the rest of it is stale.
         if sequence == self.channel.get_highest_received_sequence() {
@@ -512,6 +527,9 @@ impl Connection {
         self.record_send_time(now_us, status.role, selection.is_some_and(|span| span.kind == SpanKind::Live));
         self.loss_report_count = self.loss_report_count.saturating_sub(1);
         selection.inspect(|span| self.window.handle_sent(now_us, log, span, sequence));
+        if let Some(span) = selection.filter(|_| self.is_delayed_spectator()) {
+            self.cold.proven_length = self.cold.proven_length.max(span.end);
+        }
         let has_more = selection.is_some() && self.has_work(visible_length);
         retry_us.or(has_more.then_some(now_us + CATCH_UP_INTERVAL_US))
     }

@@ -378,14 +378,14 @@ impl Delivery {
         let (mut deadline_us, mut heard_us, mut offer) = (None, None, feed.build_offer());
         for connection in self.connections.get_spectators() {
             let Grant::Spectator { delay_ms } = connection.get_grant() else { continue };
-            let acknowledged_length = connection.get_acknowledged_length();
+            let proven_length = connection.get_proven_length();
             let get_visible_length = || {
                 spectators::get_visible_length(
                     now_us,
                     feed.committed,
                     feed.replica.get_stable_length(),
                     delay_ms,
-                    acknowledged_length,
+                    proven_length,
                 )
             };
             self.takeover.start_stream_if_due(now_us, connection, (feed.replica, feed.committed), get_visible_length);

@@ -15,7 +15,7 @@ pub(super) fn get_visible_length(
     committed: &CommittedLog,
     stable_length: u32,
     delay_ms: u32,
-    acknowledged_length: u32,
+    proven_length: u32,
 ) -> u32 {
     let Some(history) = committed.get_history() else { return 0 };
     let length = committed.get_deliverable_length();
@@ -31,7 +31,7 @@ pub(super) fn get_visible_length(
     let lead_count = history.get_settings().count_frames(MAX_LEAD_US + committed.ages.late_frames.restart_error_us) + 1;
     let frame_count =
         (committed.ages.late_frames.iter_frame_limits(now_us, u64::from(delay_ms) * 1000, history.get_settings()))
-            .filter(|limit| acknowledged_length <= committed.find_frame_length(limit + lead_count))
+            .filter(|limit| proven_length <= committed.find_frame_length(limit + lead_count))
             .fold(history.get_frame_count().saturating_sub(withheld_count), u32::min);
     committed.find_frame_length(frame_count).min(released_length)
 }
