@@ -8,7 +8,8 @@ mod late_frames;
 use framelog_protocol::MAX_SEAT_COUNT;
 use framelog_replication::Replica;
 
-pub(crate) use self::late_frames::{FIRST_LATE_FRAME_NOTE_INDEX, LateFrame, LateFrames, MIN_LATENESS_US};
+use self::late_frames::LateFrames;
+pub(crate) use self::late_frames::{FIRST_LATE_FRAME_NOTE_INDEX, LateFrame, MIN_LATENESS_US};
 use crate::Host;
 use crate::message::RoomMessage;
 

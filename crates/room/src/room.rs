@@ -403,7 +403,7 @@ impl Room {
             }
         }
         if now_us < self.burst_end_us && self.committed.get_frame_count() != old_frame_count {
-            self.store_late_frames(host);
+            self.store_late_frames(now_us, host);
         }
         if self.committed.is_settled() != was_settled {
             self.due_stages.insert(StageSet::ALL_WORK);

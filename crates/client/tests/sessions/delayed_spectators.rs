@@ -277,6 +277,45 @@ fn late_frames_keep_their_delay_across_a_restart_of_all_nodes() {
     }
 }
 
+fn restrict_spectator(world: &mut World, node_index: usize) {
+    let is_blocked = [0, 1, 2].map(|index| index != node_index);
+    (world.players[2].uplink.is_blocked, world.players[2].downlink.is_blocked) = (is_blocked, is_blocked);
+}
+
+#[test]
+fn late_frames_keep_their_delay_at_a_follower_that_restarts_after_the_end() {
+    let mut times_us = Default::default();
+    let (mut world, first_frame) = pause_slow_match(130, &mut times_us);
+    let follower = (world.get_leader() + 1) % 3;
+    record_receipt_times(&mut world, 2500, &mut times_us);
+    world.is_running[follower] = false;
+    record_receipt_times(&mut world, 1500, &mut times_us);
+    world.restart_node(follower);
+    world.is_running[follower] = true;
+    restrict_spectator(&mut world, follower);
+    record_receipt_times(&mut world, 6000, &mut times_us);
+    let delay_ms = (times_us[1][first_frame] - times_us[0][first_frame]) / 1000;
+    assert!((7900..8300).contains(&delay_ms), "the delay is {delay_ms} ms");
+}
+
+#[test]
+fn false_late_frame_of_a_returning_leader_does_not_replace_a_true_one() {
+    let (mut world, mut times_us) = (start_match(SETTINGS, 8000), Default::default());
+    let leader = world.get_leader();
+    world.is_running = [false; 3];
+    record_receipt_times(&mut world, 1230, &mut times_us);
+    let first_frame = times_us[0].len();
+    // The first leader commits late what its successor has committed in time, and then takes over again.
+    for (stopped_index, duration_ms) in [(None, 850), (Some(leader), 1450), (None, 700)] {
+        world.is_running = [0, 1, 2].map(|index| Some(index) != stopped_index);
+        record_receipt_times(&mut world, duration_ms, &mut times_us);
+    }
+    world.is_running[world.get_leader()] = false;
+    record_receipt_times(&mut world, 6000, &mut times_us);
+    let delay_ms = (times_us[1][first_frame] - times_us[0][first_frame]) / 1000;
+    assert!(delay_ms >= 7900, "the delay is {delay_ms} ms");
+}
+
 #[test]
 fn forged_acknowledgements_release_no_late_frames() {
     for has_forged_receipt in [false, true] {
@@ -302,13 +341,12 @@ fn forged_acknowledgements_release_no_late_frames() {
 #[test]
 fn follower_that_has_lagged_does_not_stall_a_spectator_that_moves_to_it() {
     let mut world = start_match(SETTINGS, 4000);
-    let (lagging, serving) = ((world.get_leader() + 1) % 3, (world.get_leader() + 2) % 3);
-    world.has_peer_link[lagging] = false;
-    world.run_for_ms(2000);
-    world.has_peer_link[lagging] = true;
-    world.measure_for_ms(400);
-    world.players[2].uplink.is_blocked = [0, 1, 2].map(|index| index != lagging);
-    world.players[2].downlink.is_blocked[serving] = true;
+    let lagging = (world.get_leader() + 1) % 3;
+    world.is_running[lagging] = false;
+    world.run_for_ms(900);
+    world.is_running[lagging] = true;
+    world.measure_for_ms(200);
+    restrict_spectator(&mut world, lagging);
     world.run_for_ms(3000);
     assert_even_playback(&world);
 }

@@ -11,7 +11,7 @@ use crate::message::RoomMessage;
 
 /// A commit counts as late if it follows the previous one by this much more than a tick.
 pub(crate) const MIN_LATENESS_US: u64 = 100_000;
-/// Beyond this count the oldest frame is forgotten.
+/// Beyond this count a frame is forgotten: one that another covers, or else the oldest.
 const MAX_FRAME_COUNT: usize = 8;
 /// Exceeds the interval at which the leader repeats its reports.
 const REPORT_TIMEOUT_US: i64 = 1_300_000;
@@ -46,12 +46,13 @@ impl LateFrame {
 
 #[derive(Debug, Default)]
 pub(crate) struct LateFrames {
-    /// No element has both a higher frame and a later origin than another.
+    /// In ascending order. A frame stays although a later one covers it, because that one may be false and then be ignored.
     frames: Vec<LateFrame>,
     /// The newest frame that this replica has committed late as the leader, and the length of its log then.
     local_frame: Option<(u32, u32)>,
     /// The frame that this replica has committed late as a follower. It counts until a lost report would have been repeated.
     unreported_frame: Option<LateFrame>,
+    loaded_notes: Vec<[u32; 2]>,
     /// By how much the frames may be dated too late, because a restart has taken their times from a stored age.
     pub restart_error_us: u64,
 }
@@ -90,10 +91,10 @@ impl LateFrames {
         let covers = |later: &LateFrame, earlier: &LateFrame| {
             later.frame > earlier.frame && later.get_origin_us(settings) >= earlier.get_origin_us(settings)
         };
-        self.frames.retain(|known| !covers(&new, known));
-        if !self.frames.iter().any(|known| covers(known, &new)) {
-            self.frames.insert(self.frames.partition_point(|known| known.frame < new.frame), new);
-            self.frames.drain(..self.frames.len().saturating_sub(MAX_FRAME_COUNT));
+        self.frames.insert(self.frames.partition_point(|known| known.frame < new.frame), new);
+        if self.frames.len() > MAX_FRAME_COUNT {
+            let is_covered = |earlier: &LateFrame| self.frames.iter().any(|later| covers(later, earlier));
+            self.frames.remove(self.frames.iter().position(is_covered).unwrap_or(0));
         }
     }
 
@@ -130,18 +131,21 @@ impl LateFrames {
         }
     }
 
-    pub fn has_stored_frames(replica: &Replica) -> bool {
-        iter_notes(replica).any(|[_, offset_ms]| offset_ms > 0)
+    /// Reads what [`Self::store_frames`] wrote before a restart.
+    pub fn load_notes(&mut self, replica: &Replica) {
+        self.loaded_notes = iter_notes(replica).filter(|[_, offset_ms]| *offset_ms > 0).collect();
     }
 
-    /// Reads what [`Self::store_frames`] wrote before a restart.
-    pub fn restore_frames(&mut self, newest: LateFrame, settings: &RoomSettings, replica: &Replica) {
-        for [frame, offset_ms] in iter_notes(replica).filter(|[_, offset_ms]| *offset_ms > 0) {
+    pub fn has_loaded_notes(&self) -> bool {
+        !self.loaded_notes.is_empty()
+    }
+
+    /// Dates the loaded frames by the `newest` one. Of several calls, the earliest date counts.
+    pub fn restore_frames(&mut self, newest: LateFrame, settings: &RoomSettings) {
+        for [frame, offset_ms] in self.loaded_notes.clone() {
             let origin_us = newest.get_origin_us(settings) + i64::from(offset_ms) * 1000;
-            self.insert_frame(
-                LateFrame { frame, commit_us: origin_us + settings.get_frame_time_us(frame) as i64 },
-                settings,
-            );
+            let commit_us = origin_us + settings.get_frame_time_us(frame) as i64;
+            self.insert_frame(LateFrame { frame, commit_us }, settings);
         }
     }
 

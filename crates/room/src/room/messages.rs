@@ -84,10 +84,13 @@ impl Room {
             (RoomMessage::Contact(report), _) => self.handle_contact_report(now_us, report, peer, host),
             (RoomMessage::Session(report), _) => self.handle_session_report(now_us, report, peer, host),
             (RoomMessage::Age { milestone, age_ms }, role) => {
-                if self.committed.ages.handle_report(milestone, now_us, age_ms)
-                    && let (Milestone::Creation, Role::Leader(leader)) = (milestone, role)
-                {
-                    leader.sequencer.limit_join_deadline(now_us, u64::from(age_ms) * 1000);
+                let age_us = u64::from(age_ms) * 1000;
+                match (self.committed.ages.handle_report(milestone, now_us, age_ms), milestone, role) {
+                    (true, Milestone::Creation, Role::Leader(leader)) => {
+                        leader.sequencer.limit_join_deadline(now_us, age_us)
+                    }
+                    (true, Milestone::LastFrame, _) => self.restore_late_frames(now_us, age_us),
+                    _ => {}
                 }
             }
             (RoomMessage::SpectatorDeadline { age_ms }, _) => {

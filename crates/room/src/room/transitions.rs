@@ -4,7 +4,7 @@ use framelog_protocol::{EndReason, History, INTERNAL_ENTRY_TAG, MemberId, Phase}
 use framelog_replication::EntryRun;
 
 use super::Room;
-use crate::ages::{AGE_REPORT_INTERVAL_US, LateFrame, LateFrames, MIN_LATENESS_US, Milestone};
+use crate::ages::{AGE_REPORT_INTERVAL_US, LateFrame, MIN_LATENESS_US, Milestone};
 use crate::checksum_handover::discard_old_reports;
 use crate::committed::LogChanges;
 use crate::end_confirmation::{has_committed_end, propose_confirmation};
@@ -105,7 +105,8 @@ impl Room {
         let is_first_history = self.committed.ages.get_age_us(Milestone::Creation, now_us).is_none();
         self.committed.start_ages(now_us, changes, &self.replica);
         if is_first_history {
-            self.restore_late_frames(now_us);
+            self.committed.ages.late_frames.load_notes(&self.replica);
+            self.restore_late_frames(now_us, Milestone::LastFrame.get_stored_age_us(&self.replica));
         }
         if changes.has_recovered && self.committed.get_history().is_some_and(History::has_all_frames) {
             self.committed.ages.late_frames.restart_error_us = AGE_REPORT_INTERVAL_US;
@@ -276,21 +277,23 @@ impl Room {
 
     /// Writes the late frames to the disk of a room with a delayed spectator. Call it once a second.
     #[cold]
-    pub fn store_late_frames(&mut self, host: &mut impl Host) {
-        if let Some(history) = self.committed.get_history().filter(|_| self.cold.final_delivery.has_delayed_spectator())
-        {
-            let newest = LateFrame::from_newest_frame(history, self.committed.get_frame_commit_us() as i64);
-            self.committed.ages.late_frames.store_frames(newest, history.get_settings(), &mut self.replica, host);
-        }
+    pub fn store_late_frames(&mut self, now_us: u64, host: &mut impl Host) {
+        let history = self.committed.get_history().filter(|_| self.cold.final_delivery.has_delayed_spectator());
+        let Some(history) = history else { return };
+        let age_us = self.committed.ages.get_age_us(Milestone::LastFrame, now_us).filter(|_| history.has_all_frames());
+        let commit_us =
+            age_us.map_or(self.committed.get_frame_commit_us() as i64, |age_us| now_us as i64 - age_us as i64);
+        let newest = LateFrame::from_newest_frame(history, commit_us);
+        self.committed.ages.late_frames.store_frames(newest, history.get_settings(), &mut self.replica, host);
     }
 
-    fn restore_late_frames(&mut self, now_us: u64) {
-        if LateFrames::has_stored_frames(&self.replica)
+    /// Dates the late frames from before a restart, whose newest frame was committed `age_us` ago.
+    pub(super) fn restore_late_frames(&mut self, now_us: u64, age_us: u64) {
+        if self.committed.ages.late_frames.has_loaded_notes()
             && let Ok(tail) = self.committed.decode_log(self.replica.get_log())
         {
-            let age_us = Milestone::LastFrame.get_stored_age_us(&self.replica);
             let newest = LateFrame::from_newest_frame(&tail, now_us as i64 - age_us as i64);
-            self.committed.ages.late_frames.restore_frames(newest, tail.get_settings(), &self.replica);
+            self.committed.ages.late_frames.restore_frames(newest, tail.get_settings());
         }
     }
 
