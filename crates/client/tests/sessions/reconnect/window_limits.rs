@@ -230,3 +230,22 @@ fn fast_clock_of_a_follower_does_not_shorten_the_window_after_the_end() {
 fn known_issue_a_browser_that_needs_no_handshake_is_refused_after_21_s() {
     assert_eq!(reconnect_browser((400, 21_000, 0), |_| {}), SEAT_EXPIRED);
 }
+
+#[test]
+fn launch_after_100_others_has_the_whole_window() {
+    for (absence_ms, expected_state) in [(19_400, SessionState::Playing), (21_000, SEAT_EXPIRED)] {
+        let mut world = World::start_match();
+        for _ in 0..100 {
+            world.add_player(&world.get_token(0), SessionConfig::default());
+            world.run_for_ms(5);
+            world.players.pop();
+            world.run_for_ms(100);
+        }
+        world.players[0].set_link_up(false);
+        world.run_for_ms(absence_ms);
+        let index = world.add_player(&world.get_token(0), SessionConfig::default());
+        world.players[index].set_rtt_ms(200);
+        world.run_for_ms(3000);
+        assert_eq!(world.players[index].session.get_state(), expected_state);
+    }
+}
