@@ -23,3 +23,12 @@
 **Tests.** The two `a_browser_on_a_slow_link_` tests in `window_limits.rs` fail without the fix. They also require the refusal of an attempt at 21 s.
 
 **Cost.** Above 230 ms RTT an absent browser's seat expires after 21 s, by up to 1.25 s. A return that needs fewer handshakes, such as without TLS, can then be seated that late, and one in the last row was.
+
+**Open.** That cost breaks the promise of a refusal after 21 s: `known_issue_a_browser_that_needs_no_handshake_is_refused_after_21_s`. The guarantees had been reworded for it, which is undone. These were weighed, and not built:
+
+| Option | Why not |
+|---|---|
+| An allowance below 1 s | That is the earlier state, in which timely players lost their seats |
+| The client sends nothing from 21 s of silence until the allowance has passed | It cannot tell its outage from a pause, in which the window stops, so it could lose a seat that it still has |
+| No allowance for a datagram from the previous address | It covers only a connection that stayed open. Every replica would have to drop those datagrams, and one with a stale window would drop timely ones |
+| The gateway passes on when it accepted the connection | It would close the case, except behind a proxy. The gateway only forwards sealed datagrams, so it needs a new format |

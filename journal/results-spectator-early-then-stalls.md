@@ -15,4 +15,4 @@ A replica now also ignores a late frame for a spectator that is already beyond i
 
 **Tests.** `follower_that_misses_the_report_of_late_frames_keeps_their_delay` fails without the repeats. `late_frames_keep_their_delay_at_a_leader_that_ends_the_match_or_hands_it_over` covers the first row.
 
-**Cost.** One more message to each follower after a stall. A modified spectator that acknowledges frames which it lacks gets a burst as early as before these fixes. It still stays the delay's number of frames behind.
+**Cost.** One more message to each follower after a stall. A modified spectator could [forge that lead](spectator-forges-acknowledgements.md).

@@ -10,3 +10,6 @@ No bounded memory can tell such a first hello from a replay.
 **Test.** `sessions_are_ordered_after_100_launches_without_a_claim` fails without the fix.
 
 **Cost.** None below the documented limit of 100 sessions.
+
+**The window of a later launch.** It restarts a round trip after the first hello. `launch_after_100_others_has_the_whole_window` shows a seat after 19.4 s at 200 ms, and passed without a change.
+Only a launch beyond the limit that dies within that round trip, or returns in the window's last one, loses by it.

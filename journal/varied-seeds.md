@@ -97,12 +97,11 @@ The 17 failures at `7b24da7`:
 | A spectator stalls for 4.2 s | 1 | 36009272 | All three players relaunched while one of three servers was dead, which leaves no witness to extend the [stable prefix](stable-prefix.md). The stall ended with that server's return |
 | A stall of 302 to 397 ms | 7 | 36003106, 36003215, 36003587, 36005953, 36006099, 36007588, 36009463 | 36007588: [a leader with flapping links](flapping-leader-links.md#a-leader-that-is-barely-reachable). 36003215 and 36009463: a server could not send to its clients, which takes them a timeout and a round trip to report. 36006099: a rebind with large frames at 1 Hz. The other three are not explained |
 
-These failures at `fdee6d5` are not diagnosed:
+These failures at `fdee6d5` are not diagnosed, unlike [9119293](seed-expires-seat-early.md):
 
 | Kind | Seeds |
 |---|---|
 | A player gets its seat back after 22 s | 9116089 |
-| A seat expires after 11.9 s. The seed passes at `390d02b`, perhaps only because its trace changed | 9119293 |
 | In a deploy with empty disks, a drain or readiness takes over 30 s | 9057361, 9058357, 9104460 |
 | Redundancy is not restored within 15 s | 9003716 |
 | Creation is slow beside a sick server | 9048775 |
