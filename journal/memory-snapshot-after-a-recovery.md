@@ -6,16 +6,16 @@
 
 **Cause.** After such a recovery replicas ignored every unasked receipt, since it might be of a history that the recovery had discarded.
 
-**Fix.** A client keeps the epoch of the message that a receipt came in, also in its checkpoint, and sends it in the unused nonce of an unasked report. A replica ignores only receipts from before its latest recovery from restarts.
+**Fix.** A receipt's MAC covers the epoch of the message that it comes in. A client keeps that epoch, also in its checkpoint, and sends it with each report. A replica ignores only receipts from before its latest recovery from restarts.
 
-| Rejected, on paper | Why |
+| Rejected | Why |
 |---|---|
 | Use the epoch that every message has | It is the highest one that the client has seen. A late player has the new one after its first reply |
-| Put the epoch under the MAC | A log that has lost a recovery must verify objections of an epoch that it does not know, so every report would grow |
+| Send the epoch in the unused nonce, outside the MAC (built) | A model reviewer noted that a player with discarded frames could name any epoch and stop the match: `a_late_receipt_with_a_false_epoch_does_not_stop_the_roommates` |
 | Count a receipt only while a voter is silent | A restored leader commits before it suspects anyone |
 
 **Tests.** `a_connected_player_stops_a_restored_voter_in_a_match_that_has_recovered` and `a_relaunched_app_stops_a_restored_voter_in_a_match_that_has_recovered` failed before.
 The model `receipts_in_a_recovery` now shows receipts with their epochs, and the room must still settle. It has no memory snapshots.
 
-**Cost.** 8 bytes in the checkpoint of such a match. A player who does have discarded frames can pause the match after the recovery, as it could have during it, by naming a false epoch.
-It does so honestly if the damaged disks had also lost a recovery with a higher epoch. Both take two damaged disks or a [false witness](recovery-false-witness.md), and work only until the new history is as long as the player's.
+**Cost.** 8 bytes in the reports and the checkpoint of such a match. If damaged disks have lost a recovery whose epoch exceeds the next one's, a late player with frames of it pauses the match.
+That takes two damaged disks, or one and a [false witness](recovery-false-witness.md), and works only until the new history is as long as the player's. The replicas see the same after a snapshot from before a change of epoch, so the pause wins.

@@ -237,8 +237,8 @@ impl framelog_room::Host for RoomHost<'_> {
     }
 
     #[inline]
-    fn sign_receipt(&self, length: u32, hash: u64) -> u32 {
-        self.context.key_ring.sign_receipt(self.room_id, length, hash)
+    fn sign_receipt(&self, length: u32, hash: u64, epoch: u64) -> u32 {
+        self.context.key_ring.sign_receipt(self.room_id, length, hash, epoch)
     }
 
     fn verify_receipt(&self, receipt: Receipt) -> bool {

@@ -31,13 +31,12 @@ const HAS_NARROW_DOWNLINK: u32 = 1 << 17;
 const HAS_ACTIONS: u32 = 1 << 21;
 const AWAITS_SNAPSHOT: u32 = 1 << 22;
 const IS_TRANSFER: u32 = 1 << 23;
+const HAS_RECEIPT_EPOCH: u32 = 1 << 24;
 const HAS_RECEIPT: u32 = 1 << 25;
 /// `lease_status` takes two bits.
 const LEASE_STATUS_SHIFT: u32 = 26;
 const STEADY_FLAGS: u32 = WANTS_ENTRIES | IS_PLAYING | HAS_INPUTS;
 const LINK_STATE_FLAGS: u32 = WANTS_DUPLICATES | (MAX_LOSS_RUN_LENGTH as u32) << LOSS_RUN_LENGTH_SHIFT;
-/// Set in the nonce of a [`Witness`] that no replica has requested. The other bits are [`Receipt::epoch`].
-const UNREQUESTED_NONCE_FLAG: u64 = 1 << 63;
 
 /// The fields of an [`Upstream`] that seldom change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -75,8 +74,7 @@ impl ChecksumBatch<'_> {
 /// A client's report of its history, in answer to `Downstream::witness_request`, or while its stream is interrupted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Witness {
-    /// The epoch that the request named, which is unique to one recovery attempt. Without a request, see
-    /// [`Upstream::set_unrequested_receipt`].
+    /// The epoch that the request named, which is unique to one recovery attempt, or 0 without a request.
     pub nonce: u64,
     /// The length that `hash` is of. A server finds a hash by its length only, because old entries are on its disk.
     pub length: u32,
@@ -134,6 +132,8 @@ pub struct Upstream<'a> {
     pub witness: Option<Witness>,
     /// The tag of the [`Receipt`] for the prefix that `witness` reports.
     pub receipt_tag: Option<u32>,
+    /// The epoch of that receipt, or 0 without one.
+    pub receipt_epoch: u64,
     /// It is sent only with `witness`.
     pub lease_status: LeaseStatus,
     /// Checksums not yet acknowledged. They are best sent a few frames at a time, and again to a new leader.
@@ -155,7 +155,9 @@ pub struct Upstream<'a> {
 
 impl<'a> Upstream<'a> {
     /// An upper limit on the encoded size without `gaps`, `actions` and the bytes of `checksums` and `inputs`.
-    pub const MAX_FIXED_BYTES: usize = 75;
+    pub const MAX_FIXED_BYTES: usize = 75 + Self::RECEIPT_EPOCH_BYTES;
+    /// The encoded size of a `receipt_epoch` other than 0.
+    pub const RECEIPT_EPOCH_BYTES: usize = 8;
 
     /// Returns whether this is a copy for the leader's successor, which gets no answer, and entries only after a takeover.
     #[inline]
@@ -163,16 +165,16 @@ impl<'a> Upstream<'a> {
         self.inputs.is_some() && !self.wants_entries
     }
 
-    /// Reports `receipt` with its epoch, under a nonce that answers no request.
+    /// Reports `receipt` under a nonce that answers no request.
     pub fn set_unrequested_receipt(&mut self, Receipt { length, hash, tag, epoch }: Receipt) {
-        self.witness = Some(Witness { nonce: UNREQUESTED_NONCE_FLAG | epoch, length, hash });
-        self.receipt_tag = Some(tag);
+        self.witness = Some(Witness { nonce: 0, length, hash });
+        (self.receipt_tag, self.receipt_epoch) = (Some(tag), epoch);
     }
 
-    /// Returns the receipt for `witness`. Only an unrequested one has its epoch.
+    /// Returns the receipt for `witness`.
     pub fn get_receipt(&self) -> Option<Receipt> {
-        let (Witness { nonce, length, hash }, tag) = self.witness.zip(self.receipt_tag)?;
-        Some(Receipt { length, hash, tag, epoch: nonce.saturating_sub(UNREQUESTED_NONCE_FLAG) })
+        let (Witness { length, hash, .. }, tag) = self.witness.zip(self.receipt_tag)?;
+        Some(Receipt { length, hash, tag, epoch: self.receipt_epoch })
     }
 
     #[inline]
@@ -218,6 +220,7 @@ impl<'a> Upstream<'a> {
             (self.witness.is_some(), HAS_WITNESS),
             (self.witness.is_some(), (self.lease_status as u32) << LEASE_STATUS_SHIFT),
             (self.receipt_tag.is_some(), HAS_RECEIPT),
+            (self.receipt_epoch != 0, HAS_RECEIPT_EPOCH),
             (self.gaps.is_some(), HAS_GAPS),
             (!self.actions.is_empty(), HAS_ACTIONS),
             (self.awaits_snapshot, AWAITS_SNAPSHOT),
@@ -264,6 +267,9 @@ impl<'a> Upstream<'a> {
         }
         if let Some(tag) = self.receipt_tag {
             writer.write_u32(tag);
+        }
+        if self.receipt_epoch != 0 {
+            writer.write_u64(self.receipt_epoch);
         }
     }
 
@@ -321,6 +327,7 @@ impl<'a> Upstream<'a> {
             })?,
             actions: reader.read_if(has_flag(HAS_ACTIONS), Reader::read_prefixed)?.unwrap_or_default(),
             receipt_tag: reader.read_if(has_flag(HAS_RECEIPT), Reader::read_u32)?,
+            receipt_epoch: reader.read_if(has_flag(HAS_RECEIPT_EPOCH), Reader::read_u64)?.unwrap_or(0),
             awaits_snapshot: has_flag(AWAITS_SNAPSHOT),
             is_transfer: has_flag(IS_TRANSFER),
         })

@@ -121,6 +121,7 @@ fn the_largest_upstream_header_is_within_its_limit() {
         path_response: Some(1),
         witness: Some(Witness { nonce: 2, length: u32::MAX, hash: 3 }),
         receipt_tag: Some(6),
+        receipt_epoch: u64::MAX,
         checksums: Some(ChecksumBatch {
             first_frame: u32::MAX,
             skipped_mask: u64::MAX,

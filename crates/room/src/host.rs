@@ -74,8 +74,8 @@ pub trait Host: framelog_replication::Host {
     /// Returns the tick phase for a new schedule on a replica set, below [`TICK_PHASE_COUNT`](crate::TICK_PHASE_COUNT).
     fn choose_tick_phase(&mut self, members: &[Member]) -> u32;
 
-    /// Returns the tag of this room's [`Receipt`] for the committed prefix with `length` and `hash`.
-    fn sign_receipt(&self, length: u32, hash: u64) -> u32;
+    /// Returns the tag of this room's [`Receipt`] for the committed prefix with `length` and `hash`, in `epoch`.
+    fn sign_receipt(&self, length: u32, hash: u64, epoch: u64) -> u32;
 
     fn verify_receipt(&self, receipt: Receipt) -> bool;
 

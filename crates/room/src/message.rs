@@ -15,8 +15,9 @@ use crate::ages::Milestone;
 use crate::checksum_handover::{DifferenceSummary, OpenReports};
 
 const MAX_ROOM_MESSAGE_BYTES: usize = 1120;
-/// What a relayed message has room for beside its fixed fields.
-const MAX_RELAYED_BYTES: usize = MAX_ROOM_MESSAGE_BYTES - Upstream::MAX_FIXED_BYTES - 13;
+/// What a relayed message has room for beside its fixed fields other than a receipt's epoch.
+const MAX_RELAYED_BYTES: usize =
+    MAX_ROOM_MESSAGE_BYTES - (Upstream::MAX_FIXED_BYTES - Upstream::RECEIPT_EPOCH_BYTES) - 13;
 const _: () = assert!(MAX_RELAYED_BYTES > framelog_protocol::MAX_FRAME_INPUT_BYTES, "the largest input run must fit");
 /// The lower values are those of [`Milestone`].
 const SPECTATOR_DEADLINE_KIND: u8 = 64;
@@ -256,10 +257,12 @@ impl<'a> RoomMessage<'a> {
                 };
                 (upstream.inputs, upstream.gaps) = (upstream.inputs.map(cut_runs), None);
                 let spare_bytes = MAX_RELAYED_BYTES - upstream.inputs.map_or(0, |runs| runs.bytes.len());
-                upstream.checksums.take_if(|batch| batch.checksums.as_flattened().len() > spare_bytes);
+                // Without checksums, their fixed fields leave room for the epoch.
+                let epoch_bytes = if upstream.receipt_epoch == 0 { 0 } else { Upstream::RECEIPT_EPOCH_BYTES };
+                upstream.checksums.take_if(|batch| batch.checksums.as_flattened().len() + epoch_bytes > spare_bytes);
                 let checksum_bytes = upstream.checksums.map_or(0, |batch| batch.checksums.as_flattened().len());
                 // The length of the actions takes up to two bytes.
-                if checksum_bytes + upstream.actions.len() + 2 > spare_bytes {
+                if checksum_bytes + epoch_bytes + upstream.actions.len() + 2 > spare_bytes {
                     upstream.actions = &[];
                 }
                 upstream.encode(writer);

@@ -194,7 +194,7 @@ impl Recovery {
             let WitnessReport { length, chain_hash: hash, .. } = stored.report;
             let upstream = Upstream {
                 witness: Some(Witness { nonce: notice.request.epoch, length, hash }),
-                receipt_tag: Some(host.sign_receipt(length, hash)),
+                receipt_tag: Some(host.sign_receipt(length, hash, 0)),
                 lease_status: stored.lease_status,
                 ..Upstream::default()
             };

@@ -125,12 +125,12 @@ impl crate::Host for TestHost {
         true
     }
 
-    fn sign_receipt(&self, length: u32, hash: u64) -> u32 {
-        length ^ hash as u32
+    fn sign_receipt(&self, length: u32, hash: u64, epoch: u64) -> u32 {
+        length ^ (hash ^ epoch) as u32
     }
 
     fn verify_receipt(&self, receipt: Receipt) -> bool {
-        receipt.tag == self.sign_receipt(receipt.length, receipt.hash)
+        receipt.tag == self.sign_receipt(receipt.length, receipt.hash, receipt.epoch)
     }
 
     fn get_snapshot_memory(&mut self) -> &mut crate::SnapshotMemory {

@@ -400,6 +400,7 @@ impl Connections {
                     false => LeaseStatus::Expired,
                 },
                 receipt_tag: link.witness_request.and(round.receipt).map(|receipt| receipt.tag),
+                receipt_epoch: link.witness_request.and(round.receipt).map_or(0, |receipt| receipt.epoch),
                 checksums: message.checksums.filter(|_| is_primary || message.is_leaving),
                 inputs: message.inputs.filter(|_| is_full),
                 ..*message

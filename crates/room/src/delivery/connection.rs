@@ -505,7 +505,7 @@ impl Connection {
         };
         status.receipt_tag = selection.filter(|_| self.accepts_receipts).and_then(|span| {
             if cached_receipt.is_none_or(|(length, _)| length != span.end) {
-                *cached_receipt = Some((span.end, host.sign_receipt(span.end, log.get_hash(span.end)?)));
+                *cached_receipt = Some((span.end, host.sign_receipt(span.end, log.get_hash(span.end)?, status.epoch)));
             }
             cached_receipt.map(|(_, tag)| tag)
         });

@@ -1,6 +1,7 @@
 //! The players' objections to a recovery by all three servers.
 
 use framelog_client::Checkpoint;
+use framelog_protocol::Receipt;
 
 use super::*;
 
@@ -273,17 +274,32 @@ fn known_issue_a_second_device_that_is_offline_for_2_s_objects_to_three_old_disk
     game.assert_paused();
 }
 
-#[test]
-fn a_receipt_that_comes_after_a_recovery_does_not_stop_the_roommates() {
+/// Player 0 returns after a recovery has discarded its frames. It reports `false_epoch`, if any, for its receipt.
+fn assert_late_receipt_stops_no_roommate(false_epoch: Option<u64>) {
     let mut game = Match::new(SETTINGS.with_reconnect_window_ms(60_000));
     game.world.players[1].set_link_up(false);
     game.lose_entries(|game| game.world.run_for_ms(10_000));
     game.world.players[1].set_link_up(true);
     game.world.run_seat_wait();
     game.world.run_for_ms(1000);
+    game.world.players[0].edit_upstream = Box::new(move |message| {
+        if let Some((receipt, epoch)) = message.get_receipt().zip(false_epoch) {
+            message.set_unrequested_receipt(Receipt { epoch, ..receipt });
+        }
+    });
     game.set_links_up(true);
     game.world.measure_for_ms(3000);
     assert!(game.world.players[1].stats.confirmed_frame_count > 170);
+}
+
+#[test]
+fn a_receipt_that_comes_after_a_recovery_does_not_stop_the_roommates() {
+    assert_late_receipt_stops_no_roommate(None);
+}
+
+#[test]
+fn a_late_receipt_with_a_false_epoch_does_not_stop_the_roommates() {
+    assert_late_receipt_stops_no_roommate(Some(1 << 40));
 }
 
 #[test]
