@@ -40,6 +40,9 @@ C1's log would not help, because it ends before the move. So a room either waits
 |---|---|
 | Undo the early repair and this recovery (built) | A wipe after a short outage loses nothing. A death 5 s after a zone's loss again pauses every room on that server, and a wipe after 20 s ends every doubled match. One server's death is likelier than a zone's wipe without a drain, so it was not kept |
 | Go on without a player who stays absent for its window (on paper) | Forks in step 3 |
+| Go on without that player, and expire its seat at once (on paper) | It gets no second input set, but it and the spectators keep frames that its roommates get with other inputs |
+| Let the doubled zone commit only together with the third voter (on paper) | That voter's death then pauses the room, which the early move was to prevent |
+| Log that a silent player is no witness, and send it only stable entries until it returns (on paper) | The most promising: only a player who goes just before the wipe would be needed, and rooms with an absent player could move at once. But a replica of `c8de75d` would still send that player its committed entries, so it needs a new wire version, a new entry and a model |
 | Five voters (on paper) | Closes both if each remaining zone has two servers. It changes the wire, the WAL and every recovery rule, and needs a third more capacity than the reserve has |
 
 **Tests.** `a_death_soon_after_the_loss_of_a_zone_stalls_no_room` was an expected failure. The model `two_wiped_disks` now requires that such a room settles, and failed before.

@@ -11,7 +11,17 @@
 **First attempt.** Counting the 750 ms from the promises made the slowest room of `total-power-loss.toml` take 1.04 to 1.22 s at 100 rooms, against 0.69 to 0.78 s and a target of 1 s.
 Counting them from the first hello was no better.
 
-**What remains.** A device that is offline or slower leaves [no evidence](indistinguishable-executions.md).
+**What remains.** A device that is offline or slower leaves [no evidence](indistinguishable-executions.md): `known_issue_a_second_device_that_is_offline_for_2_s_objects_to_three_old_disks`.
+
+**Second attempt.** Every recovery by three restarted servers waited for the reconnect window. That test then passed, and so did those of [a full lobby](recovery-full-lobby-loses-frames.md) and of
+[clients without leases](recovery-clients-without-leases.md). But each power loss paused every room for 21 s, and eight other tests of the client failed. It was undone, because it loses matches with intact disks to protect some with two or three restored ones:
+
+| `total-power-loss.toml` at 100 rooms, simulated, one run | 750 ms | The whole window |
+|---|---|---|
+| Slowest resumption | 1.35 s | 21.0 s |
+| Rooms lost, of 227 | 0 | 9 |
+| Unanswered joins | 0 | 17 |
+| Confirmed frames | 1,160,358 | 688,380 |
 
 **Test.** `a_connected_second_device_objects_to_three_old_disks_that_its_predecessor_confirms` failed before.
 
