@@ -338,3 +338,35 @@ impl<'a> RoomMessage<'a> {
         })
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use framelog_protocol::{ChecksumBatch, Receipt};
+
+    use super::*;
+
+    #[test]
+    fn a_relayed_message_with_the_largest_fields_keeps_its_receipt_and_fits() {
+        let sender = Sender { seats: SeatSet(1), generation: 0, session_id: SessionId(1), claim_count: 1 };
+        let receipt = Receipt { length: u32::MAX, hash: 1, tag: 2, epoch: u64::MAX };
+        let checksums =
+            ChecksumBatch { first_frame: u32::MAX, skipped_mask: u64::MAX, checksums: &[[3; 4]; 40], is_final: true };
+        for input_bytes in 800..1100 {
+            let mut upstream = Upstream {
+                acknowledged_length: u32::MAX,
+                epoch: u64::MAX,
+                path_response: Some(1),
+                checksums: Some(checksums),
+                inputs: Some(InputRuns { first_frame: 1 << 31, bytes: &[4; 1100][..input_bytes] }),
+                actions: &[5; 20],
+                ..Upstream::default()
+            };
+            upstream.set_unrequested_receipt(receipt);
+            let mut bytes = Vec::new();
+            RoomMessage::Relay { sender, upstream }.encode(&mut bytes);
+            assert!(bytes.len() <= MAX_ROOM_MESSAGE_BYTES, "{} bytes for input_bytes = {input_bytes}", bytes.len());
+            let Ok(RoomMessage::Relay { upstream, .. }) = RoomMessage::decode(&bytes) else { panic!("no relay") };
+            assert_eq!(upstream.get_receipt(), Some(receipt));
+        }
+    }
+}

@@ -274,6 +274,24 @@ fn known_issue_a_second_device_that_is_offline_for_2_s_objects_to_three_old_disk
     game.assert_paused();
 }
 
+#[test]
+fn a_requested_receipt_of_a_recovery_that_the_logs_have_lost_outweighs_a_roommate() {
+    let mut game = Match::new(SETTINGS.with_seat_count(3).with_reconnect_window_ms(60_000));
+    game.world.players[1..].iter_mut().for_each(|player| player.set_link_up(false));
+    game.world.players[0].edit_upstream = Box::new(|message| _ = message.witness.take_if(|witness| witness.nonce == 0));
+    game.world.run_for_ms(100);
+    game.lose_entries(|game| {
+        game.world.is_running = [true; 3];
+        (0..3).for_each(|node| game.world.restart_node(node));
+        game.world.run_seat_wait();
+        game.world.measure_for_ms(1000);
+        assert!(game.world.players[0].stats.confirmed_frame_count > 30);
+    });
+    game.set_links_up(true);
+    game.world.run_for_ms(23_000);
+    game.assert_paused();
+}
+
 /// Player 0 returns after a recovery has discarded its frames. It reports `false_epoch`, if any, for its receipt.
 fn assert_late_receipt_stops_no_roommate(false_epoch: Option<u64>) {
     let mut game = Match::new(SETTINGS.with_reconnect_window_ms(60_000));
