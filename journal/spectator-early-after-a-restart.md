@@ -11,17 +11,18 @@
 | Store each frame's age once a second | Rejected. A restored age is up to 1 s too low, and a spectator that is ahead of a limit is exempt from it |
 | The offset to the newest frame | Chosen. It changes only during a burst |
 
-The first version still failed after the last frame, where only a stored age dates that frame. After such a recovery a spectator must now be a further second ahead to be exempt.
+The first version still failed after the last frame, where only a stored age dates that frame. There, no spectator is exempt for 2 s after a restart that restored frames.
 
-Random runs of three faults on virtual time then showed two more causes. My first guess, that a restarted follower dates the frames by its old log, changed nothing.
+Random runs of three faults on virtual time then showed three more causes. Dating the frames again at each commit of a catch-up changed nothing, and was undone.
 
 | Cause | Fix |
 |---|---|
 | A follower that restarts after the last frame has a stale age | It dates the frames again when a peer reports the age |
+| One that was down at the last frame dates them by its old log | It dates them again when it commits that frame |
 | A late frame replaced the earlier ones that it covers, and was then ignored as false | Covered frames stay while there are at most eight |
 
-In 1,000 such runs a frame was over 150 ms early in 37 before, and now in 2. The stalls over 300 ms add up to 1,494 s, against 1,500 s.
+In 1,000 such runs a frame was over 150 ms early in 37 before, and now in one, by 263 ms. That is measured from a player's receipt: the burst came 3,000 ms after its late commit, as it should. The stalls over 300 ms add up to 1,494 s, against 1,500 s.
 
-**Tests.** `late_frames_keep_their_delay_across_a_restart_of_all_nodes`, `late_frames_keep_their_delay_at_a_follower_that_restarts_after_the_end` and `false_late_frame_of_a_returning_leader_does_not_replace_a_true_one` each fail without their part.
+**Tests.** `late_frames_keep_their_delay_across_a_restart_of_all_nodes`, the two `late_frames_keep_their_delay_at_a_follower_` tests and `false_late_frame_of_a_returning_leader_does_not_replace_a_true_one` each fail without their part.
 
-**Cost.** 16 more notes in a replica's state record, in those rooms only, and a few such records after a stall. The record's format is unchanged. The restart's duration adds to the delay of those frames. After the last frame, a restart of all servers can stall the spectator for up to 1 s.
+**Cost.** 16 more notes in a replica's state record, in those rooms only, and a few such records after a stall. The record's format is unchanged. The restart's duration adds to the delay of those frames. After the last frame, a restart can stall a spectator for up to 1 s if there was a burst within its delay.

@@ -299,6 +299,27 @@ fn late_frames_keep_their_delay_at_a_follower_that_restarts_after_the_end() {
 }
 
 #[test]
+fn late_frames_keep_their_delay_at_a_follower_that_was_down_at_the_end() {
+    let mut times_us = Default::default();
+    let mut world = start_match(SETTINGS.with_tick_hz(10).with_frame_limit(130), 8000);
+    let (restarted, other) = ((world.get_leader() + 2) % 3, (world.get_leader() + 1) % 3);
+    world.is_running = [false; 3];
+    record_receipt_times(&mut world, 1640, &mut times_us);
+    let first_frame = times_us[0].len();
+    for (stopped_index, duration_ms) in [(None, 1050), (Some(restarted), 1440)] {
+        world.is_running = [0, 1, 2].map(|index| Some(index) != stopped_index);
+        record_receipt_times(&mut world, duration_ms, &mut times_us);
+    }
+    world.restart_node(restarted);
+    world.is_running[restarted] = true;
+    record_receipt_times(&mut world, 310, &mut times_us);
+    world.is_running[other] = false;
+    record_receipt_times(&mut world, 6000, &mut times_us);
+    let delay_ms = (times_us[1][first_frame] - times_us[0][first_frame]) / 1000;
+    assert!((7900..8500).contains(&delay_ms), "the delay is {delay_ms} ms");
+}
+
+#[test]
 fn false_late_frame_of_a_returning_leader_does_not_replace_a_true_one() {
     let (mut world, mut times_us) = (start_match(SETTINGS, 8000), Default::default());
     let leader = world.get_leader();

@@ -6,6 +6,7 @@
 use framelog_protocol::{History, RoomSettings};
 use framelog_replication::{MAX_NOTE_COUNT, Replica};
 
+use super::AGE_REPORT_INTERVAL_US;
 use crate::Host;
 use crate::message::RoomMessage;
 
@@ -53,8 +54,7 @@ pub(crate) struct LateFrames {
     /// The frame that this replica has committed late as a follower. It counts until a lost report would have been repeated.
     unreported_frame: Option<LateFrame>,
     loaded_notes: Vec<[u32; 2]>,
-    /// By how much the frames may be dated too late, because a restart has taken their times from a stored age.
-    pub restart_error_us: u64,
+    loaded_us: u64,
 }
 
 fn iter_notes(replica: &Replica) -> impl Iterator<Item = [u32; 2]> {
@@ -132,12 +132,18 @@ impl LateFrames {
     }
 
     /// Reads what [`Self::store_frames`] wrote before a restart.
-    pub fn load_notes(&mut self, replica: &Replica) {
+    pub fn load_notes(&mut self, now_us: u64, replica: &Replica) {
+        self.loaded_us = now_us;
         self.loaded_notes = iter_notes(replica).filter(|[_, offset_ms]| *offset_ms > 0).collect();
     }
 
     pub fn has_loaded_notes(&self) -> bool {
         !self.loaded_notes.is_empty()
+    }
+
+    /// Returns whether frames were loaded so recently that the age of the last frame, which dates them, may be stale.
+    pub fn may_have_stale_dates(&self, now_us: u64) -> bool {
+        self.has_loaded_notes() && now_us < self.loaded_us + 2 * AGE_REPORT_INTERVAL_US
     }
 
     /// Dates the loaded frames by the `newest` one. Of several calls, the earliest date counts.

@@ -28,10 +28,11 @@ pub(super) fn get_visible_length(
         return released_length;
     }
     let withheld_count = history.get_settings().count_frames(delay_us).saturating_add(length - released_length + 1);
-    let lead_count = history.get_settings().count_frames(MAX_LEAD_US + committed.ages.late_frames.restart_error_us) + 1;
+    let lead_count = history.get_settings().count_frames(MAX_LEAD_US) + 1;
+    let allows_lead = !(history.has_all_frames() && committed.ages.late_frames.may_have_stale_dates(now_us));
     let frame_count =
         (committed.ages.late_frames.iter_frame_limits(now_us, u64::from(delay_ms) * 1000, history.get_settings()))
-            .filter(|limit| proven_length <= committed.find_frame_length(limit + lead_count))
+            .filter(|limit| !allows_lead || proven_length <= committed.find_frame_length(limit + lead_count))
             .fold(history.get_frame_count().saturating_sub(withheld_count), u32::min);
     committed.find_frame_length(frame_count).min(released_length)
 }

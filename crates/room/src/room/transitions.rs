@@ -105,11 +105,11 @@ impl Room {
         let is_first_history = self.committed.ages.get_age_us(Milestone::Creation, now_us).is_none();
         self.committed.start_ages(now_us, changes, &self.replica);
         if is_first_history {
-            self.committed.ages.late_frames.load_notes(&self.replica);
+            self.committed.ages.late_frames.load_notes(now_us, &self.replica);
             self.restore_late_frames(now_us, Milestone::LastFrame.get_stored_age_us(&self.replica));
         }
-        if changes.has_recovered && self.committed.get_history().is_some_and(History::has_all_frames) {
-            self.committed.ages.late_frames.restart_error_us = AGE_REPORT_INTERVAL_US;
+        if let Some(age_us) = changes.stop.and(self.committed.ages.get_age_us(Milestone::LastFrame, now_us)) {
+            self.restore_late_frames(now_us, age_us);
         }
         if self.find_reported_milestone().is_some() && (changes.has_new_status || changes.stop.is_some()) {
             self.timers.set(Timer::AgeReport, Some(now_us));
