@@ -490,7 +490,7 @@ impl State {
                 return Ok(());
             }
             ApiRequest::ReadResults { cursor, limit } => {
-                let builder = ResultPageBuilder::new(cursor, limit);
+                let builder = ResultPageBuilder::new(cursor, limit, self.membership.get_view());
                 self.start_operation(context, Scan::new(self.now_us, request_id, self.membership.get_view(), builder));
                 return Ok(());
             }

@@ -9,6 +9,7 @@ use super::scan::{KeyedEntries, PageBuilder};
 use crate::feed_cursor::{CursorFields, PageEvidence, ReadRange, RetentionReport, RunId, UnreadAge};
 use crate::message::{Batch, Request};
 use crate::result_log::ResultEntry;
+use crate::view::View;
 use crate::{ApiResponse, FeedCursor, ResultPage, RoomInfo};
 
 /// A cursor keeps as many past runs as there are running nodes, and at least this many. Without a run's position, the
@@ -46,12 +47,20 @@ pub(crate) struct ResultPageBuilder {
     room_ids: BTreeSet<RoomId>,
     has_passed_expired_entries: bool,
     min_gap_age_ms: Option<u64>,
+    /// The cursor is from `c8de75d`, so it has no age, and all runs that could report a gap may have ended since.
+    has_undetectable_gap: bool,
 }
 
 impl ResultPageBuilder {
-    pub fn new(cursor: Option<FeedCursor>, limit: usize) -> Self {
+    pub fn new(cursor: Option<FeedCursor>, limit: usize, view: &View) -> Self {
+        let cursor_ranges = BTreeMap::from_iter(cursor.iter().flat_map(|cursor| cursor.0.positions.iter_ranges()));
+        // A result is an original in the logs of at least two failure domains.
+        let new_runs = view.iter_alive().filter(|member| !cursor_ranges.contains_key(&member.id.into()));
+        let has_undetectable_gap = cursor.as_ref().is_some_and(|cursor| cursor.0.unread_age.is_none())
+            && !view.is_one_failure_domain(&Vec::from_iter(new_runs));
         Self {
-            cursor_ranges: cursor.iter().flat_map(|cursor| cursor.0.positions.iter_ranges()).collect(),
+            cursor_ranges,
+            has_undetectable_gap,
             cursor,
             limit,
             sources: BTreeMap::new(),
@@ -147,7 +156,7 @@ impl PageBuilder for ResultPageBuilder {
             cursor: FeedCursor(Box::new(CursorFields { positions: ranges.chain(past_ranges).collect(), unread_age })),
             has_more,
             is_complete: is_exhaustive && !has_more,
-            has_gap: may_have_gap || has_missed_originals && self.cursor.is_some(),
+            has_gap: may_have_gap || self.has_undetectable_gap || has_missed_originals && self.cursor.is_some(),
         })
     }
 }

@@ -258,6 +258,36 @@ fn a_gap_is_reported_after_every_server_that_had_the_result_has_restarted() {
     }
 }
 
+/// Returns `cursor` as a server of `c8de75d` writes it: with only its positions.
+fn convert_to_c8de75d(cursor: &FeedCursor) -> FeedCursor {
+    let fields: (u8, Vec<([u8; 8], u64)>) = postcard::from_bytes(&cursor.encode()).unwrap();
+    let mut bytes = postcard::to_stdvec(&fields).unwrap();
+    bytes.extend(xxhash_rust::xxh3::xxh3_64(&bytes).to_le_bytes());
+    FeedCursor::decode(&bytes).unwrap()
+}
+
+#[test]
+fn a_cursor_of_c8de75d_has_a_gap_after_a_deploy_unless_it_is_read_in_each_step() {
+    for server_count in [3, 6] {
+        let mut network = start_servers_with_short_retention(92, server_count);
+        let [mut polling, mut absent] = [(); 2].map(|()| FeedReader::default());
+        absent.read_pages(&mut network, 0, 10);
+        absent.cursor = absent.cursor.as_ref().map(convert_to_c8de75d);
+        let room_ids = create_rooms(&mut network, 4, true);
+        for zone_index in 0..3 {
+            polling.read_pages(&mut network, 0, 10);
+            polling.cursor = polling.cursor.as_ref().map(convert_to_c8de75d);
+            (zone_index..server_count).step_by(3).for_each(|index| network.start_node(index));
+            network.run_for_ms(5000);
+        }
+        polling.read_pages(&mut network, 0, 10);
+        assert!(!polling.has_had_gap && room_ids.iter().all(|room_id| polling.room_ids.contains(room_id)));
+        network.run_for_ms(70_000);
+        assert_eq!([(); 2].map(|()| absent.read_pages(&mut network, 0, 10).has_gap), [true, false]);
+        assert_eq!(absent.room_ids, []);
+    }
+}
+
 #[test]
 fn a_gap_is_reported_after_a_full_restart_and_a_backward_clock_step() {
     for has_disks in [false, true] {
