@@ -2,7 +2,8 @@
 
 **Found by** a model developer, who followed a lead about restored backups. The README named a deploy with empty disks as a condition of
 [this bug](ops-returning-server-expired-rooms.md), and none is needed. Tombstones last for 30 minutes and results for an hour. Any disk that returned later,
-after a crash or from a backup, made its rooms give 503, listed them, and failed drains for 15 minutes. A backup that is restored while the tombstones last does no harm.
+after a crash or from a backup, made its rooms give 503, listed them, and failed drains for 15 minutes. On real processes, a backup that was restored after 33 minutes, with a retention of 60 s,
+made 12 of 12 rooms give 503. Its drain succeeded, because nobody had joined them. Restored after 5 s or 130 s, it did no harm.
 
 **Cause.** The replica knew that it could not recover, and waited in case the other two servers ran on the wrong volumes.
 

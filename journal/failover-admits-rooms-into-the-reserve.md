@@ -28,4 +28,4 @@ On real processes, three such pauses now take the cluster from 360 rooms to 364.
 **What remains.** A node has few or no peers in its own zone, and takes its own load for the zone's. So one server of a larger zone still admits too many rooms:
 `known_issue_one_of_two_servers_of_a_zone_that_returns_to_a_full_cluster_admits_no_room`. Assuming that its zone is full would refuse rooms after a zone's return. An exact total needs the loads of all nodes.
 
-**Cost.** A pass over the peers' loads for each placement, and one over the members for each zone while a node exceeds its share.
+**Cost.** Four equal servers in three zones admit 753 rooms, where they had admitted 802; their limit is 750. A pass over the peers' loads for each placement, and one over the members for each zone while a node exceeds its share.

@@ -116,7 +116,8 @@ impl State {
     /// Returns `None` if the archive lacks the room.
     pub fn describe_archived_room(&self, context: &Context, room_id: RoomId) -> Option<Reply> {
         let Some(mut info) = decode_result(self.archive.get_result(room_id)?) else { return Some(Reply::Unreadable) };
-        if let Some(room) = context.host.get_room(room_id) {
+        // A search takes these members for a replica that has the end, and keeps the leaderless ones until that tells them.
+        if let Some(room) = context.host.get_room(room_id).filter(|_| !context.host.lacks_leader_and_end(room_id)) {
             (info.leader, info.replicas) = (room.leader, room.replicas);
             info.replicas.truncate(crate::directory::MAX_HOLDER_COUNT);
         }

@@ -50,6 +50,9 @@ pub trait Host {
     /// Returns whether there is a local replica, even if it does not know that its entry 0 is committed.
     fn has_replica(&self, room_id: RoomId) -> bool;
 
+    /// Returns whether the local replica has no leader, and no end in its log, committed or not.
+    fn lacks_leader_and_end(&self, room_id: RoomId) -> bool;
+
     /// Returns the local replicas for which [`Self::get_room`] is `None`. It may scan all rooms.
     fn list_uncommitted_rooms(&self) -> Vec<RoomId>;
 

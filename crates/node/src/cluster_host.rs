@@ -76,6 +76,10 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         self.rooms.find_index(room_id).is_some()
     }
 
+    fn lacks_leader_and_end(&self, room_id: RoomId) -> bool {
+        self.rooms.find_room(room_id).is_some_and(Room::lacks_leader_and_end)
+    }
+
     fn list_uncommitted_rooms(&self) -> Vec<RoomId> {
         self.rooms.list_uncommitted_rooms()
     }

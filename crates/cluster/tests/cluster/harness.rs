@@ -162,6 +162,10 @@ impl Host for TestHost<'_> {
         self.world.rooms.get(&room_id).is_some_and(|room| room.is_held_by(&self.local))
     }
 
+    fn lacks_leader_and_end(&self, room_id: RoomId) -> bool {
+        self.get_room(room_id).is_some_and(|room| room.leader.is_none() && !room.history.has_ended())
+    }
+
     fn list_uncommitted_rooms(&self) -> Vec<RoomId> {
         let is_uncommitted = |room: &ModelRoom| room.is_held_by(&self.local) && !room.is_committed_at(&self.local);
         self.world.rooms.iter().filter(|(_, room)| is_uncommitted(room)).map(|(room_id, _)| *room_id).collect()

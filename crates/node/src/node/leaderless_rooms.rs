@@ -50,14 +50,17 @@ impl Node {
         room_ids.retain(|room_id| {
             let Some(room) = self.rooms.find_room(*room_id) else { return false };
             let replica = room.get_replica();
-            let is_obsolete = self.is_stuck_without_leader(room)
-                && replica.get_recoverability() != Some(Recoverability::NeedsClient)
-                && self.find_silent_member(replica).is_none();
+            let is_obsolete = self.is_stuck_without_leader(room) && self.is_beyond_recovery(replica);
             obsolete_ids.extend(is_obsolete.then_some(*room_id));
             replica.get_leader().is_none() && room.get_ended_us().is_none()
         });
         self.leaderless_searches.drained_room_ids = room_ids;
         obsolete_ids
+    }
+
+    /// Returns whether a replica that is stuck without a leader awaits neither a member nor a client.
+    fn is_beyond_recovery(&self, replica: &Replica) -> bool {
+        replica.get_recoverability() != Some(Recoverability::NeedsClient) && self.find_silent_member(replica).is_none()
     }
 
     /// Retires the replicas that have missed the end of their room. No tombstone tells them after a deploy with empty disks.
@@ -72,7 +75,12 @@ impl Node {
         let slots = self.rooms.iter().filter(|slot| self.is_stuck_without_leader(&slot.room));
         let (mut room_ids, local_id) = (Vec::new(), self.context.get_local().id.node_id);
         for slot in slots {
-            let is_obsolete = slot.room.get_replica().is_log_obsolete(local_id);
+            let replica = slot.room.get_replica();
+            // No search finds an expired record, but the local archive remembers it while the replica exists.
+            let is_obsolete = replica.is_log_obsolete(local_id)
+                || self.cluster.has_record_expired(slot.room_id)
+                    && slot.room.lacks_leader_and_end()
+                    && self.is_beyond_recovery(replica);
             if is_obsolete { &mut obsolete_ids } else { &mut room_ids }.push(slot.room_id);
         }
         obsolete_ids.into_iter().for_each(|room_id| self.discard_stuck_replica(room_id));

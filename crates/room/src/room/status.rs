@@ -74,6 +74,15 @@ impl Room {
         self.committed.get_ended_us().filter(|_| self.committed.get_result_deadline_us().is_none())
     }
 
+    /// Returns whether this replica has no leader, and no end in its log, committed or not.
+    pub fn lacks_leader_and_end(&self) -> bool {
+        let log = self.replica.get_log();
+        let is_end = |payload| matches!(Entry::decode(payload), Ok(Entry::Ended(_)));
+        self.replica.get_leader().is_none()
+            && !self.committed.has_ended()
+            && !log.get_payloads(self.committed.get_length(), log.get_length()).any(is_end)
+    }
+
     /// Returns since when this replica has known no leader.
     pub fn get_leaderless_since_us(&self) -> Option<u64> {
         self.leadership.get_leaderless_since_us()

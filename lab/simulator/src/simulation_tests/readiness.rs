@@ -1,5 +1,7 @@
 //! Readiness and drains end by evidence and not by a timeout, and name what they wait for.
 
+use std::sync::Arc;
+
 use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, PacketEffect, RemoteSet, ServerAction};
 
 use super::{SECOND_US, SMALL_ROOM, start_cluster};
@@ -100,6 +102,52 @@ fn a_returning_server_discards_the_replicas_of_rooms_that_are_archived() {
     let node = &simulation.servers[4].threads[0].node;
     assert!(room_ids.iter().all(|room_id| node.get_room(*room_id).is_none()), "a finished room is paused");
     simulation.drain_server(4, 30);
+}
+
+/// Removes one of four servers just after the rooms have ended, and deploys the others with empty disks. Server 1 gets
+/// only the start of some logs from server 2, which has no majority for them.
+fn check_deploy_after_scale_in(has_record_expired: bool) {
+    let room_class = "players = 2, tick_hz = 60, input_bytes = 64, input_changes_per_s = 60, match_length_s = 10, \
+                      start_at_warmup = true";
+    let mut simulation = start_cluster(4, 12, room_class);
+    simulation.run_for_s(19);
+    simulation.drain_server(3, 60);
+    // The simulator restarts a server after its exit.
+    simulation.cut_links(3, &[0, 1, 2, 3]);
+    simulation.run_for_s(21);
+    let count_paused_rooms = |simulation: &Simulation| -> usize {
+        simulation.servers[..3].iter().map(|server| server.threads[0].node.get_metrics().paused_room_count).sum()
+    };
+    for server in 0..3 {
+        if server == 2 {
+            simulation.run_for_s(1);
+            assert!(simulation.servers[1].threads[0].node.get_metrics().paused_room_count > 0);
+        }
+        if has_record_expired && server == 2 {
+            // The ended replicas then outlive the records of the other servers.
+            simulation.kill_servers(&[2]);
+            simulation.start_server(2, DiskState::Intact);
+            simulation.run_for_s(45);
+        }
+        if has_record_expired {
+            Arc::make_mut(&mut simulation.servers[server].settings).replay_retention_s = 60;
+        }
+        simulation.drain_server(server, 60);
+        simulation.start_server(server, DiskState::Empty);
+        assert!(simulation.poll_readiness(server, 30), "{}", simulation.get_readiness_message(server));
+    }
+    simulation.run_for_s(10);
+    assert_eq!(count_paused_rooms(&simulation), 0, "an ended room is paused");
+}
+
+#[test]
+fn a_deploy_after_a_scale_in_leaves_no_partial_replica_of_an_archived_room() {
+    check_deploy_after_scale_in(false);
+}
+
+#[test]
+fn a_deploy_after_a_scale_in_leaves_no_partial_replica_of_an_expired_room() {
+    check_deploy_after_scale_in(true);
 }
 
 #[test]
