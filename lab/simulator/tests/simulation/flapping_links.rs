@@ -36,6 +36,17 @@ fn links_that_flap_at_the_rate_of_retransmissions_meet_the_stall_limit() {
 }
 
 #[test]
+#[should_panic(expected = "stall_max_ms exceeds 300")]
+fn known_issue_links_that_flap_at_the_tick_rate_meet_the_stall_limit() {
+    // Each append repeats the small frames before it, and postpones the timeout of the probes by more than a tick.
+    let mut scenario = create_flapping_scenario(50, 0.5);
+    let class = &mut scenario.room_classes[0];
+    (class.tick_hz, class.input_bytes, class.input_changes_per_s) = (20.0.into(), 8.0.into(), 10.0.into());
+    scenario.infrastructure.fsync_ms = Some(8.0.into());
+    (0..16).for_each(|seed| assert_stall_at_most(&Scenario { seed, ..scenario.clone() }, 300.0));
+}
+
+#[test]
 fn a_leader_that_is_barely_reachable_meets_the_stall_limit() {
     for period_ms in 40..46 {
         assert_stall_at_most(&create_flapping_scenario(period_ms, 0.9), 300.0);

@@ -153,18 +153,37 @@ fn a_takeover_streams_to_spectators_that_have_just_joined_from_a_snapshot() {
     }
 }
 
+/// Makes every player of a dual-stack cluster switch to a nearby network once in `interval_s`.
+#[track_caller]
+fn assert_stall_limit_with_switches(mut scenario: Scenario, interval_s: f64) {
+    scenario.profiles.insert("near".into(), toml::from_str("base_rtt_ms = 20").unwrap());
+    let switch = format!("kind = 'network_switch'\nto_profile = 'near'\nfraction = 1\ninterval_s = {interval_s}");
+    scenario.behaviors.push(toml::from_str(&switch).unwrap());
+    let options = RunOptions { is_dual_stack: true, ..RunOptions::default() };
+    let outcome = run_scenario(&scenario, &options, |_, _| {}).unwrap();
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    assert_metric_at_most(&outcome, "stall_max_ms", 300.0);
+}
+
 #[test]
 fn a_distant_player_that_switches_to_another_address_family_gets_frames_within_the_stall_limit() {
     for tick_hz in [10.0, 60.0] {
         let mut scenario = create_distant_scenario(&[]);
         (scenario.room_classes[0].tick_hz, scenario.rooms.probe_fraction) = (tick_hz.into(), 0.0);
-        scenario.profiles.insert("near".into(), toml::from_str("base_rtt_ms = 20").unwrap());
-        let switch = "kind = 'network_switch'\nto_profile = 'near'\nfraction = 1\ninterval_s = 3";
-        scenario.behaviors.push(toml::from_str(switch).unwrap());
-        let options = RunOptions { is_dual_stack: true, ..RunOptions::default() };
-        let outcome = run_scenario(&scenario, &options, |_, _| {}).unwrap();
-        assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
-        assert_metric_at_most(&outcome, "stall_max_ms", 300.0);
+        assert_stall_limit_with_switches(scenario, 3.0);
+    }
+}
+
+#[test]
+#[should_panic(expected = "stall_max_ms exceeds 300")]
+fn known_issue_a_failover_around_a_switch_to_another_address_family_meets_the_stall_limit() {
+    for seed in 0..48 {
+        let mut scenario =
+            create_scenario(3, 2, "{ at_s = 0.5, target = 'zone:1', expect = 'failover', kind = 'power_loss' }");
+        (scenario.seed, scenario.room_classes[0].tick_hz, scenario.rooms.probe_fraction) = (seed, 20.0.into(), 0.0);
+        scenario.rooms.join_spread_s = Distribution::Uniform { min: 0.0, max: 2.0 };
+        scenario.room_classes[0].start_at_warmup = false;
+        assert_stall_limit_with_switches(scenario, 2.5);
     }
 }
 
@@ -207,4 +226,25 @@ fn known_issue_a_rebind_while_a_large_frame_waits_meets_the_stall_limit() {
         scenario.client_events.extend([outage, &rebind].map(|event| toml::from_str(event).unwrap()));
         assert_only_stall_limit(&scenario);
     }
+}
+
+#[test]
+#[should_panic(expected = "stall_max_ms exceeds 300")]
+fn known_issue_players_whose_leader_can_send_them_only_small_datagrams_meet_the_stall_limit() {
+    let fault = "{ at_s = 1, target = 'zone:1', expect = 'failover', kind = 'mtu_blackhole', mtu_bytes = 150, \
+                 peer = 'clients', direction = 'outbound', duration_s = 3 }";
+    let mut scenario = create_scenario(3, 4, fault);
+    // Unchanged frames pass, so the leader is not silent.
+    let class = &mut scenario.room_classes[0];
+    (class.tick_hz, class.input_bytes, class.input_changes_per_s) = (14.0.into(), 128.0.into(), 3.0.into());
+    (0..4).for_each(|seed| assert_only_stall_limit(&Scenario { seed, ..scenario.clone() }));
+}
+
+#[test]
+#[should_panic(expected = "stall_max_ms exceeds 300")]
+fn known_issue_a_rebind_while_a_large_command_waits_meets_the_stall_limit() {
+    let mut scenario = create_distant_scenario(&[]);
+    (scenario.room_classes[0].tick_hz, scenario.rooms.commands_per_s) = (60.0.into(), 12.0);
+    scenario.profiles.get_mut("probe").unwrap().nat_rebinds_per_hour = 1200.0.into();
+    (0..32).for_each(|seed| assert_only_stall_limit(&Scenario { seed, ..scenario.clone() }));
 }
