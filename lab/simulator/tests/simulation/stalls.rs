@@ -248,3 +248,27 @@ fn known_issue_a_rebind_while_a_large_command_waits_meets_the_stall_limit() {
     scenario.profiles.get_mut("probe").unwrap().nat_rebinds_per_hour = 1200.0.into();
     (0..32).for_each(|seed| assert_only_stall_limit(&Scenario { seed, ..scenario.clone() }));
 }
+
+#[test]
+#[should_panic(expected = "stall_max_ms exceeds 300")]
+fn known_issue_a_size_limit_between_servers_after_a_wait_for_a_player_meets_the_stall_limit() {
+    // Single frames fit. The frames that follow the wait are sent together, and do not.
+    let fault = "{ at_s = 1, target = 'zone:1', expect = 'failover', kind = 'mtu_blackhole', mtu_bytes = 300 }";
+    let mut scenario = create_scenario(3, 3, fault);
+    (scenario.room_classes[0].input_changes_per_s, scenario.infrastructure.inter_zone_rtt_ms) =
+        (120.0.into(), 8.0.into());
+    let outage = "at_s = 1.3\nkind = 'outage'\nselect = 'seats:0'\nabsence_s = 0.2";
+    scenario.client_events.push(toml::from_str(outage).unwrap());
+    (0..64).for_each(|seed| assert_only_stall_limit(&Scenario { seed, ..scenario.clone() }));
+}
+
+#[test]
+#[should_panic(expected = "stall_max_ms exceeds 300")]
+fn known_issue_distant_players_whose_relay_is_removed_meet_the_stall_limit() {
+    let faults = "{ at_s = 1, target = 'zone:1', expect = 'failover', kind = 'partition', peer = 'clients:0.3' },
+        { at_s = 2.5, target = 'zone:2', expect = 'failover', kind = 'remove_servers' }";
+    let mut scenario = create_scenario(5, 6, faults);
+    scenario.room_classes[0].tick_hz = 20.0.into();
+    scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 200.0.into();
+    (0..32).for_each(|seed| assert_only_stall_limit(&Scenario { seed, ..scenario.clone() }));
+}
