@@ -12,6 +12,9 @@ The meaning of the report is unchanged, so clients need no change.
 
 **Test.** `players_who_lose_the_first_datagrams_of_a_new_leader_are_current_witnesses` failed before.
 
+**A second bug.** A model reviewer of the fix noted that a replica kept its report while it followed another leader. After a later transfer, the sequence could have wrapped and named a recent datagram.
+A follower now discards it: `a_replica_that_has_followed_a_leader_since_a_pause_reports_no_takeover_for_that_pause` failed before.
+
 **Cost.** A few bytes in each datagram to a player, for one round trip longer after a pause or an election.
 
 **What remains.** A client can date only its last 64 datagrams and every seventh of 448. After a longer gap it needs 2 s of contact, as the conditions for progress say.

@@ -540,6 +540,9 @@ impl Connection {
         if role == ReplicaRole::Leaderless && !self.is_spectator() {
             self.cold.takeover_sequence = self.channel.get_highest_received_sequence() as u16;
             self.takeover_report_count = MAX_TAKEOVER_REPORT_COUNT;
+        } else if role == ReplicaRole::Follower {
+            // The sequence may wrap before this replica leads.
+            self.takeover_report_count = 0;
         }
         // A player with one of this leader's entries has all that its predecessors released.
         let is_own_entry = |length| replica.get_log().get_ballot(length) == replica.get_ballot();

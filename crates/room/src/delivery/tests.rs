@@ -139,3 +139,24 @@ fn snapshot_requests_of_one_connection_take_a_bounded_share_of_the_thread_budget
         }
     }
 }
+
+#[test]
+fn a_replica_that_has_followed_a_leader_since_a_pause_reports_no_takeover_for_that_pause() {
+    use ReplicaRole::{Follower, Leader, Leaderless};
+    for (roles, is_reported) in [([Leaderless, Leaderless, Leader], true), ([Leaderless, Follower, Leader], false)] {
+        let Fixture { mut delivery, mut host, mut channel, mut replica, .. } = Fixture::new(create_hello(PLAYER, 1));
+        acknowledge_log(&mut replica, SECOND_US, &mut host);
+        let index = delivery.connections.find_index(channel.get_connection_id()).unwrap();
+        let connection = delivery.connections.get(index);
+        for role in roles {
+            let (status, visible_length) = (Downstream { role, ..Downstream::default() }, u32::from(role == Leader));
+            let mut offer = Offer { status, visible_length, schedule: None, replica: &replica, cached_receipt: None };
+            host.client_datagrams.clear();
+            connection.request_answer();
+            connection.send(SECOND_US, &mut offer, &mut host);
+        }
+        let message = Downstream::decode(channel.open(host.client_datagrams.get_mut(0).unwrap().1).unwrap().1).unwrap();
+        assert!(message.entries.is_some());
+        assert_eq!(message.takeover_sequence.is_some(), is_reported, "{roles:?}");
+    }
+}
