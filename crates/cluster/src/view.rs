@@ -188,6 +188,8 @@ pub(crate) struct View {
     pub voters: Voters,
     /// `voters` has changed since the other fields were derived from it.
     pub needs_refresh: bool,
+    /// The peers in `voters` have been derived from these entries, and from a settled view.
+    pub has_current_peers: bool,
     pub voter_count: u32,
     /// The nodes that may have unpublished rooms.
     pub recent_node_count: u32,

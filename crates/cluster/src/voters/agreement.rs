@@ -250,8 +250,11 @@ impl VoterAgreement {
             min_requested_us = now_us;
         }
         (self.generation, self.has_caught_up) = (generation, has_caught_up);
-        self.update_candidates(view, &context.local);
-        self.update_peers(now_us, view, min_requested_us);
+        let has_current_peers = std::mem::replace(&mut view.has_current_peers, view.is_settled);
+        if !has_current_peers || view.needs_refresh || min_requested_us > 0 {
+            self.update_candidates(view, &context.local);
+            self.update_peers(now_us, view, min_requested_us);
+        }
         self.advance_proposal(context, view);
         self.update_timers(now_us, view, &context.local);
         self.advance_file(context, view);
