@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use framelog_protocol::{Member, RoomId};
 
+use crate::Host;
 use crate::completeness::{CompletenessMessage, MAX_PENDING_SHARD_COUNT};
 use crate::directory::{KeyBinding, PUBLICATION_LIFETIME_S, StalledRooms, has_key};
 use crate::failure_reports::{FailureKnowledge, MAX_FAILED_NODE_COUNT};
@@ -17,6 +18,8 @@ use crate::view::{Shard, hash_members};
 /// Finding a record's owners takes one hash for each node. This many are about 0.5 ms of work.
 const OWNER_HASHES_PER_TICK: usize = 1 << 15;
 const MAX_RECORDS_PER_TICK: usize = 1024;
+/// A node that fails earlier after it has joined a majority is listed as down while the previous failures are still awaited.
+pub(crate) const RECOVERY_CHECK_INTERVAL_US: u64 = 3_000_000;
 
 impl State {
     /// Returns how many records one tick may find the owners of.
@@ -141,6 +144,30 @@ impl State {
     pub fn publish_stalled_rooms(&mut self, stalled_rooms: StalledRooms) {
         for (room_id, idempotency_hash) in stalled_rooms {
             self.store_stalled_room(idempotency_hash, room_id, PUBLICATION_LIFETIME_S);
+        }
+    }
+
+    /// A room that has had no leader since the start cannot be published, and the failed nodes may have had its key's only
+    /// other copies. The key's owners then refuse it, also after the local node has failed.
+    pub fn publish_unrecovered_rooms(&mut self, host: &dyn Host) {
+        let view = self.membership.get_view();
+        let is_due = self.now_us >= self.next_recovery_check_us;
+        if is_due || !view.is_settled || !view.has_majority {
+            self.next_recovery_check_us = self.now_us + RECOVERY_CHECK_INTERVAL_US;
+        }
+        if !is_due
+            || !view.has_majority
+            || self.completeness.get_unconfirmed_nodes().iter_absent_nodes(view).next().is_none()
+        {
+            return;
+        }
+        for (room_id, idempotency_hash) in host.list_stalled_rooms() {
+            if has_key(idempotency_hash)
+                && !self.completeness.has_caught_up(Shard::from_room_id(room_id))
+                && self.directory.insert_stalled_room(self.now_us, idempotency_hash, room_id, PUBLICATION_LIFETIME_S)
+            {
+                self.forward_key(idempotency_hash);
+            }
         }
     }
 

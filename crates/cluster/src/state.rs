@@ -22,6 +22,7 @@ use crate::membership::{Membership, MembershipMessage};
 use crate::message::{Caller, Context, Message, Reply};
 use crate::operation::{Operation, Outcome, QueryKind, RoomQuery, Round};
 use crate::placement::Planner;
+use crate::publication::RECOVERY_CHECK_INTERVAL_US;
 use crate::publisher::Publisher;
 use crate::result_log::ResultLog;
 use crate::room_listing::RecentRemovals;
@@ -86,6 +87,7 @@ pub(crate) struct State {
     pub refused_room_total: u64,
     /// Until when the node waits for a receipt of its handover; 0 if it does not.
     pub receipt_deadline_us: u64,
+    pub next_recovery_check_us: u64,
     next_maintenance_us: u64,
     next_tick_us: u64,
 }
@@ -136,6 +138,7 @@ impl State {
             created_room_total: 0,
             refused_room_total: 0,
             receipt_deadline_us: 0,
+            next_recovery_check_us: now_us + RECOVERY_CHECK_INTERVAL_US,
             next_maintenance_us: now_us,
             next_tick_us: now_us,
         }
@@ -385,6 +388,7 @@ impl State {
         if now_us >= self.next_maintenance_us {
             self.next_maintenance_us = now_us + MAINTENANCE_INTERVAL_US;
             self.advance_membership(context);
+            self.publish_unrecovered_rooms(context.host);
             self.request_handover_receipt(context);
             let load = self.get_load(context.host);
             self.copysets.advance(context, self.membership.get_view(), &mut self.rng, load);

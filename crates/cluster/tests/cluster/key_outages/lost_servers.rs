@@ -202,3 +202,34 @@ fn known_issue_keys_resume_if_a_zone_dies_while_another_is_redeployed_under_new_
     let key_count = Execution::new(network, String::new()).request_keys(&[1, 6], 16).len();
     assert_eq!(key_count, 16, "four of six servers refuse keys");
 }
+
+/// The rooms are on nodes 0 and 2. After a power loss node 2 does not return, so node 0 cannot tell that they are
+/// committed. Node 2 is replaced under a new id, and node 0 dies after `delay_s`.
+fn check_death_of_last_holder(zone_count: usize, delay_s: u64) {
+    let mut network = Network::new(0);
+    (0..3).for_each(|index| network.add_server(index % zone_count, 1));
+    network.run_for_ms(20_000);
+    network.stop_node(1);
+    network.run_for_ms(20_000);
+    let execution = &mut Execution::new(network, format!("{zone_count} zones, delay of {delay_s} s"));
+    assert_eq!(execution.request_keys(&[0, 2], 16).len(), 16);
+    execution.network.stop_node(2);
+    [0, 1].into_iter().for_each(|index| execution.network.restore_node(index));
+    execution.network.add_server(2 % zone_count, 1);
+    execution.network.run_for_ms(delay_s * 1000);
+    execution.network.stop_node(0);
+    for duration_s in [30, 700] {
+        execution.skip_seconds(duration_s);
+        execution.request_keys(&[1, 3], 16);
+    }
+    [0, 2].into_iter().for_each(|index| execution.network.restore_node(index));
+    execution.network.run_for_ms(20_000);
+    assert_eq!(execution.request_keys(&[1, 3], 16).len(), 16, "{}", execution.description);
+}
+
+#[test]
+fn the_death_of_a_restarted_holder_makes_no_second_room_for_its_stalled_rooms() {
+    for zone_count in [1, 3] {
+        [120, 30].into_iter().chain(0..20).for_each(|delay_s| check_death_of_last_holder(zone_count, delay_s));
+    }
+}
