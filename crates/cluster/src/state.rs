@@ -13,7 +13,7 @@ use crate::archive_link::PendingReads;
 use crate::archived_result::find_archived_evidence;
 use crate::completeness::Completeness;
 use crate::copysets::Copysets;
-use crate::directory::Directory;
+use crate::directory::{Directory, StalledRooms};
 use crate::duplicate_id::DuplicateIdGuard;
 use crate::lease::Lease;
 use crate::local_room_index::{DueWork, LocalRoomIndex};
@@ -27,7 +27,6 @@ use crate::publisher::Publisher;
 use crate::result_log::ResultLog;
 use crate::room_listing::RecentRemovals;
 use crate::service::RecentCreations;
-use crate::view::mix_bits;
 use crate::voters::VoterAgreement;
 use crate::{ApiResponse, ClusterConfig, Host, NodeLoad};
 
@@ -41,8 +40,10 @@ const MAX_SYNCHRONIZED_ROOM_COUNT: usize = 512;
 /// A member file with more winners of contested keys is too large to be written at once for each further one.
 const MAX_URGENT_WINNER_COUNT: usize = 1024;
 const MAX_LOCATING_ROOM_COUNT: usize = 256;
-/// For each sweep of the directory. It leaves most searches to clients.
-const MAX_LOCATED_STALLED_ROOM_COUNT: usize = 32;
+/// It leaves most searches to clients.
+const MAX_LOCATING_STALLED_ROOM_COUNT: usize = 32;
+/// The searches for stalled rooms that start in each `MAINTENANCE_INTERVAL_US`.
+const STALLED_ROOM_BATCH_SIZE: usize = 8;
 pub(crate) const MAX_OPERATION_COUNT: usize = 4096;
 
 pub(crate) struct State {
@@ -79,6 +80,8 @@ pub(crate) struct State {
     /// The rooms being located for clients, and those among them whose query has not started.
     pub locating_rooms: BTreeSet<RoomId>,
     pub unstarted_locations: Vec<RoomId>,
+    /// The rest of the current pass over the directory's stalled rooms.
+    unlocated_stalled_rooms: StalledRooms,
     pub redundancy_reports: Vec<crate::RedundancyReport>,
     pub archived_room_ids: Vec<RoomId>,
     pub room_locations: VecDeque<(RoomId, crate::RoomLocation)>,
@@ -131,6 +134,7 @@ impl State {
             changed_rooms: BTreeSet::new(),
             locating_rooms: BTreeSet::new(),
             unstarted_locations: Vec::new(),
+            unlocated_stalled_rooms: StalledRooms::new(),
             redundancy_reports: Vec::new(),
             archived_room_ids: Vec::new(),
             room_locations: VecDeque::new(),
@@ -360,10 +364,15 @@ impl State {
 
     /// A stalled room may have recovered and ended since. Its holders do not know which nodes have recorded it.
     fn locate_stalled_rooms(&mut self) {
-        let rooms = self.directory.list_stalled_rooms();
-        let first_index = mix_bits(self.now_us) as usize % rooms.len().max(1);
-        let batch = rooms.iter().cycle().skip(first_index).take(rooms.len().min(MAX_LOCATED_STALLED_ROOM_COUNT));
-        batch.for_each(|(room_id, _)| self.locate_room(*room_id));
+        if self.unlocated_stalled_rooms.is_empty() && self.directory.is_sweep_due(self.now_us) {
+            self.unlocated_stalled_rooms = self.directory.list_stalled_rooms();
+        }
+        for _ in
+            0..MAX_LOCATING_STALLED_ROOM_COUNT.saturating_sub(self.locating_rooms.len()).min(STALLED_ROOM_BATCH_SIZE)
+        {
+            let Some((room_id, _)) = self.unlocated_stalled_rooms.pop() else { break };
+            self.locate_room(room_id);
+        }
     }
 
     pub fn get_next_deadline_us(&self) -> u64 {
@@ -396,9 +405,7 @@ impl State {
                 let orphaned_rooms = self.directory.list_orphaned_rooms(self.membership.get_view(), &self.local);
                 self.publish_stalled_rooms(orphaned_rooms);
             }
-            if self.directory.is_sweep_due(now_us) {
-                self.locate_stalled_rooms();
-            }
+            self.locate_stalled_rooms();
             self.directory.remove_expired(now_us);
             self.recent_creations.remove_expired(now_us);
             context.outbox.routes.remove_expired(now_us);

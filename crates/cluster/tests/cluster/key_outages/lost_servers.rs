@@ -1,7 +1,9 @@
 //! Servers that stay lost while others drain or restart. New keys must resume without an operator.
 
+use framelog_cluster::{ApiRequest, ApiResponse, RoomPhase};
+
 use super::Execution;
-use crate::harness::Network;
+use crate::harness::{Network, get_node_index};
 use crate::lifecycle::drain_nodes;
 
 /// Node 0 dies and is replaced under a new id, and then node 2 dies. Node 1 may restart before the replacement.
@@ -232,4 +234,28 @@ fn the_death_of_a_restarted_holder_makes_no_second_room_for_its_stalled_rooms() 
     for zone_count in [1, 3] {
         [120, 30].into_iter().chain(0..20).for_each(|delay_s| check_death_of_last_holder(zone_count, delay_s));
     }
+}
+
+#[test]
+fn hundreds_of_rooms_that_have_recovered_late_leave_the_listing_within_10_s_of_their_end() {
+    let mut network = Network::new(0).with_servers(3);
+    network.stop_node(1);
+    network.run_for_ms(20_000);
+    let mut execution = Execution { request_interval_ms: 5, ..Execution::new(network, String::new()) };
+    assert_eq!(execution.request_keys(&[0, 2], 400).len(), 400);
+    execution.network.stop_node(2);
+    [0, 1].into_iter().for_each(|index| execution.network.restore_node(index));
+    let mut network = execution.network.with_servers(3);
+    network.run_for_ms(10_000);
+    network.restore_node(2);
+    network.run_for_ms(5000);
+    for room in network.world.rooms.values_mut() {
+        // The model ends a room only on the runs that it names.
+        room.members = room.members.map(|member| network.nodes[get_node_index(&member)].member);
+    }
+    network.world.uncommitted_rooms.extend(execution.room_ids.values());
+    network.run_for_ms(10_000);
+    let request = ApiRequest::ListRooms { previous_room_id: None, phase: Some(RoomPhase::Running), limit: 1000 };
+    let ApiResponse::Rooms(page) = network.call_api(0, request) else { panic!("expected a page") };
+    assert_eq!((page.rooms.len(), page.is_complete), (0, true));
 }
