@@ -18,7 +18,7 @@ use super::{
 use crate::directory::{Ballot, KeyBinding, KeyEvidence, has_key};
 use crate::message::{Context, OwnerDetails, Reply, Request};
 use crate::placement::{Placement, get_room_cost};
-use crate::view::{Shard, View, hash_member_id, mix_bits};
+use crate::view::{Owners, Shard, View, hash_member_id, mix_bits};
 use crate::{NodeState, UnavailableReason};
 
 const QUORUM_SIZE: usize = 2;
@@ -75,6 +75,8 @@ pub(crate) struct Coordination {
     has_silent_owner: bool,
     /// The nodes that were asked to promise `ballot`.
     acceptors: Vec<Member>,
+    /// The current owners at the start of the latest phase 1. Any two may deny a room, so a displaced one replaces none.
+    owners: Owners,
     /// [`hash_acceptors`] at the start of the latest phase 1.
     acceptors_hash: u64,
     quorum: Quorum,
@@ -111,6 +113,7 @@ impl Coordination {
             search_backoff_us: 0,
             has_silent_owner: false,
             acceptors: Vec::new(),
+            owners: Owners::new(),
             acceptors_hash: 0,
             quorum: Quorum::Owners(Vec::new()),
             unbound_fingerprint: None,
@@ -134,7 +137,8 @@ impl Coordination {
 
     fn begin_prepare(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
         let idempotency_hash = self.creation.idempotency_hash;
-        self.acceptors = view.get_recent_owners(Shard::from_idempotency_hash(idempotency_hash));
+        let shard = Shard::from_idempotency_hash(idempotency_hash);
+        (self.acceptors, self.owners) = (view.get_recent_owners(shard), view.get_owners(shard));
         // With part of the member list, this coordinator could ask other owners than a retry's does.
         if !view.is_settled && (view.known_server_count >= 3 || context.now_us < self.started_us + JOIN_TIMEOUT_US) {
             return None;
@@ -223,7 +227,7 @@ impl Coordination {
             owners.retain(|(_, details)| details.has_full_history);
         }
         let voters = match has_key(self.creation.idempotency_hash) {
-            false => self.acceptors.clone(),
+            false => self.owners.to_vec(),
             true => find_established_owners(&owners),
         };
         if voters.is_empty() {

@@ -7,7 +7,7 @@ use framelog_cluster::{ApiError, ApiRequest, ApiResponse, UnavailableReason};
 use framelog_protocol::RoomId;
 
 use crate::handover::{NOT_FOUND, keep_one_uncommitted_replica};
-use crate::harness::Network;
+use crate::harness::{Network, build_create_request, unwrap_creation};
 
 const UNKNOWN_ROOM_ID: RoomId = RoomId(7);
 
@@ -96,4 +96,27 @@ fn a_drained_server_is_awaited_only_if_it_has_not_announced_its_handover() {
     network.stop_node(4);
     network.run_for_ms(20_000);
     assert_unreachable(&mut network, 0, UNKNOWN_ROOM_ID);
+}
+
+/// Node 3 has just displaced node 0 as an owner of some shards, which therefore have four nodes to ask.
+#[test]
+fn a_new_room_is_not_denied_by_two_owners_that_have_not_heard_of_it() {
+    let mut network = Network::new(74).with_servers(3);
+    network.run_for_ms(15_000);
+    let mut network = network.with_servers(1);
+    for node in &mut network.nodes[2..] {
+        node.side = 1;
+        network.world.suspected_members.insert(node.member.id);
+    }
+    let request_ids = Vec::from_iter((0..100).map(|_| network.send_request(0, build_create_request(None))));
+    network.run_for_ms(150);
+    let rooms = request_ids.iter().filter_map(|id| unwrap_creation(network.responses.remove(id)?).ok());
+    let room_ids = Vec::from_iter(rooms.map(|room| room.room_id));
+    assert!(!room_ids.is_empty());
+    network.world.suspected_members.clear();
+    for room_id in room_ids {
+        network.send_request(2, ApiRequest::InspectRoom { room_id });
+    }
+    network.run_for_ms(4000);
+    assert!(!network.responses.values().any(|response| *response == NOT_FOUND), "a new room is denied");
 }
