@@ -81,3 +81,18 @@ The run still failed: other rooms stalled for up to 600 ms, 6 to 10 s after the 
 between all pairs of nodes that follows a failure, here a million requests on one machine. That was not profiled.
 
 With 500 servers the same scenario held every gate, once: all 243 rooms were admitted and completed, and the longest stall was 189 ms. No size in between was tried.
+
+## What the voters cost
+
+A run after the [agreed voters](agreed-voters.md) admitted 228 of 243 rooms and stalled for 1,545 ms. In the cluster harness (simulated), with 1,000 servers and 108 µs for each message:
+
+| Messages | All start at once, first 20 s | They start over 5 s, first 25 s | A crash and a restart, 20 s |
+|---|---|---|---|
+| All | 6,185,052 | 4,982,750 | 3,814,022 |
+| Rounds of confirmations | 4,149,658 | 2,500,558 | 2,332,997 |
+| Voters, without relayed copies | 68,959 | 107,220 | 65 |
+
+So their traffic is not the cause: each node asks each of the 31 once. The crashed server was not a voter. 7 of 200 keys were refused in the first column, and none in the others.
+
+Their work may be. In each tick of 50 ms, every node searched its member list twice for each voter. In a profile of the harness with 400 servers, the voters had 250 of 1,173 samples.
+They are now looked up only when the view has changed, and have 86 of 901 (one run each). The messages of a start of 150 servers are the same in number, second by second. No test guards this cost, and its effect on 1,000 real processes is not measured here.

@@ -6,6 +6,7 @@
 
 **Cause.** The drained server stays a voter, so that zone a is no majority alone.
 
-**Not fixed.** Without that, [zone a's death during a deploy of b](fleet-zone-loss-in-deploy-blocks-keys.md) blocks keys, which takes one fault and not two.
+**Fix.** Dropping it would let [zone a's death during a deploy of b](fleet-zone-loss-in-deploy-blocks-keys.md) block keys. It now weighs half as much as another voter, so a majority of the running servers is enough if it spans both zones.
 
-**Test.** `known_issue_keys_resume_after_two_crashes_that_follow_the_scale_in_of_a_zone`.
+**Tests.** `keys_resume_after_two_crashes_that_follow_the_scale_in_of_a_zone` failed before. It has every pair of crashes but the loss of zone c, after which zone a [must refuse](agreed-voters.md#what-no-rule-can-close).
+`exactly_one_side_of_every_partition_is_a_majority` checks the weights of 256 lists.

@@ -6,6 +6,7 @@
 
 **Fix.** It is dropped at once only if its zone keeps a voter.
 
-**Cost.** A replacement in another zone than the dead server's still leaves a tie for 60 s.
+That left a tie for 60 s after an immediate replacement in another zone. So it is also dropped if the fourth voter has joined within 10 s, as it would have been had its death been detected first.
+`keys_resume_after_a_death_30_s_after_an_immediate_replacement_in_another_zone` failed before.
 
 **Test.** `keys_outlast_the_loss_of_the_larger_zone_just_after_an_outage_of_one_of_four_servers` failed before.

@@ -9,5 +9,4 @@ Its author had listed that as unavoidable, but nothing requires both sides to go
 
 **Test.** `only_one_side_binds_keys_if_a_new_server_joins_the_last_of_a_gradual_full_stop` failed before.
 
-**Open.** The drained servers still create rooms without a key behind the partition. The other side takes them for gone, so it can give 404 for those rooms and omit them from listings:
-`known_issue_the_last_server_of_a_gradual_full_stop_denies_no_room_of_the_others`.
+The drained servers still created rooms without a key, which the other side denied. That was [fixed later](fleet-minority-rooms-denied.md).

@@ -5,7 +5,7 @@
 **Cause.** If a replica has no leader while its node drains, or all of a room's holders stop, the directory records the room as stalled, so that it gets no 404. Nothing removed that record when the room recovered.
 While the room ran, its leader's evidence hid the record. After the end, a listing of running rooms asks for no ended ones, so the record was the only evidence, and an unknown state passes every filter.
 
-**Fix.** A node searches for up to 32 of its stalled rooms every 5 s, and drops the record of one that has a replay.
+**Fix.** A node searches for its stalled rooms every 5 s, at first for 32 and [now for all](api-stalled-holder-hides-key.md), and drops the record of one that has a replay.
 
 | Rejected, on paper | Why |
 |---|---|

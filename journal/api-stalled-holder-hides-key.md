@@ -1,0 +1,19 @@
+# A key made a second room after its last, restarted holder had failed
+
+**Found by** a model developer, in seed 796 of `key_outages/random_sides.rs`. CI runs 40 seeds, and the earlier sweep had 600.
+
+**Symptom.** With B down, A and C bind keys. After a power loss A and B return, and C is replaced under a new id. When A dies 30 s later, each key makes a second room: 8 of 8 on real processes.
+
+**Cause.** The wait for C ends after 10 s, in which the other holders publish their keys. But A cannot tell that its rooms are committed, so it publishes nothing. Its own failure then counts as a single one.
+
+**Fix.** While a node is unconfirmed, a holder records the keyed rooms that have had no leader since its start as stalled, and tells their owners. Those refuse the keys, as they do after a drain.
+
+**Failed attempts.**
+
+- Publishing after the first round of confirmations left second rooms if A died 6 s after the start, because that round awaits C for the same 10 s. It now begins after 3 s.
+- The records made a regression. After a power loss of six real servers, of which one returned 15 s late, 100 of 200 ended rooms were in the listing of running ones, and the last left 10 to 20 s later.
+  A node [searched for only 32 stalled rooms](stalled-room-stays-listed.md) in 5 s. It now searches for all in each pass, at 160 a second.
+
+**Tests.** `the_death_of_a_restarted_holder_makes_no_second_room_for_its_stalled_rooms` and `hundreds_of_rooms_that_have_recovered_late_leave_the_listing_within_10_s_of_their_end`. Each failed first.
+
+**Cost.** After a power loss from which a server returns late, about 30 bytes in up to six `members` files for each room that waits, and those searches until the rooms end.

@@ -1,0 +1,17 @@
+# Slow DNS admitted a foreign server
+
+**Found by** a model developer, by reading.
+
+**Cause.** A cluster is also identified by its seeds' addresses, and a list of which one name had resolved passed for a list of one. If that was the server's own name, the cluster stored for good that a server without seeds
+at that address belongs to it. If it was a reused address, a restarted member matched the cluster there.
+
+**Fix.** The hash of a single resolved address includes the names that have not resolved. A server that is in no cluster also offers the address alone, so that c8de75d finds a wiped seed.
+
+| Rejected, on paper | Why |
+|---|---|
+| No hash until all names resolve | With one removed name in `seeds`, a wiped seed would never be found |
+| The names in every partial list | Two halves that spell a removed name differently would stay apart. Two shared seeds already count as one cluster |
+
+**Tests.** Three in `cluster_identity.rs`; the two for foreign servers fail without the fix. On real processes, a wiped seed rejoins beside a name that never resolves. The admission itself has not been shown there.
+
+**What remains.** A server with an empty disk joins the cluster of the only seed that it reaches, whether the others are down or unresolved. That is how a new server joins.
