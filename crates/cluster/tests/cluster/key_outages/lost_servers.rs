@@ -259,3 +259,19 @@ fn hundreds_of_rooms_that_have_recovered_late_leave_the_listing_within_10_s_of_t
     let ApiResponse::Rooms(page) = network.call_api(0, request) else { panic!("expected a page") };
     assert_eq!((page.rooms.len(), page.is_complete), (0, true));
 }
+
+#[test]
+#[should_panic(expected = "has a second room")]
+fn known_issue_a_paused_room_keeps_its_key_if_its_last_server_does_not_return_from_a_power_loss() {
+    let execution = &mut Execution::new(Network::new(0).with_servers(7), String::new());
+    execution.skip_seconds(20);
+    assert_eq!(execution.request_keys(&[0], 1).len(), 1);
+    let holders = execution.network.world.rooms[&execution.room_ids[&0]].members.map(|member| get_node_index(&member));
+    holders[..2].iter().for_each(|index| execution.network.stop_node(*index));
+    execution.network.run_for_ms(90_000);
+    execution.network.stop_node(holders[2]);
+    let [others, _] = execution.list_sides();
+    others.iter().for_each(|index| execution.network.restore_node(*index));
+    execution.network.run_for_ms(30_000);
+    execution.request_keys(&others, 1);
+}
