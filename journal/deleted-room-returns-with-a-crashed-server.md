@@ -19,6 +19,8 @@ no second log exists anywhere, and the replica is discarded after 3 s. No time o
 **Tests.** `a_crashed_server_discards_the_replicas_that_the_running_members_have_deleted` failed before.
 `a_log_is_obsolete_only_if_the_boots_of_both_other_members_have_deleted_the_room` tries all 49 pairs of what can happen to the two members, with and without a restart of the third.
 
+With the fix, the rooms of that backup gave 404 and were not listed 10 s after the server was ready.
+
 **What remains.** If one of the other two has restarted or left since, the replica still stays for 15 minutes.
 
 **Cost.** None in formats. A backup of one of the other disks can no longer be combined with this log in those 15 minutes, which would have revived a finished match.
