@@ -1,6 +1,6 @@
 //! By how much this replica's clock runs faster than those of all the others. The leader's clock also drives room time.
 
-use framelog_protocol::MemberId;
+use framelog_protocol::{History, MAX_SEAT_COUNT, MemberId, SeatSet};
 use framelog_replication::Replica;
 
 use crate::Host;
@@ -43,5 +43,36 @@ impl ClockDrift {
         let excess_permille = if median_permille < MIN_EXCESS_PERMILLE { 0 } else { u64::from(median_permille) };
         let unsampled_excess_us = SAMPLE_INTERVAL_US * excess_permille / 1000;
         (duration_us * excess_permille / 1000).min(self.total_excess_us + unsampled_excess_us)
+    }
+}
+
+/// A leader's drift during the absences of players. It adds to that of earlier leaders.
+#[derive(Debug, Default)]
+pub(crate) struct AbsenceDrift {
+    clock_drift: ClockDrift,
+    /// For each seat, the first frame of its latest absence, and the excess that has been taken for it.
+    absences: [(u32, u64); MAX_SEAT_COUNT],
+}
+
+impl AbsenceDrift {
+    /// Returns the excess during the absence of `seats` in `tail` that no earlier call has returned.
+    pub fn take_excess_us(
+        &mut self,
+        now_us: u64,
+        tail: &History,
+        seats: SeatSet,
+        replica: &Replica,
+        host: &impl Host,
+    ) -> u64 {
+        let Some(seat) = seats.iter().next() else { return 0 };
+        let frame_count = tail.get_seats()[seat].absent_frame_count;
+        let (first_frame, absence) = (tail.get_frame_count().saturating_sub(frame_count), &mut self.absences[seat]);
+        if absence.0 != first_frame {
+            *absence = (first_frame, 0);
+        }
+        let absence_us = tail.get_settings().get_frame_time_us(frame_count);
+        let excess_us = self.clock_drift.measure_excess_us(now_us, absence_us, replica, host).saturating_sub(absence.1);
+        absence.1 += excess_us;
+        excess_us
     }
 }

@@ -418,12 +418,13 @@ impl Presence {
         self.needs_report |= end_us > frame_us.max(logged.end_us + UNREPORTED_CONTACT_US);
     }
 
-    /// Keeps `excess_us` of the absence of `seats` in `tail` from counting. The result is reported like a contact.
+    /// Keeps a further `excess_us` of the absence of `seats` in `tail` from counting. The result is reported like a contact.
     pub fn discount_room_time(&mut self, excess_us: u64, tail: &History, seats: SeatSet) {
         if let Some(player) = self.players.iter_mut().find(|player| player.seats == seats).filter(|_| excess_us > 0) {
-            let end_room_time_us = Window::from_log(tail, seats, 0).end_room_time_us + excess_us;
+            let logged = Window::from_log(tail, seats, 0);
+            let end_room_time_us = player.get_window().merge(logged).end_room_time_us + excess_us;
             player.direct = player.direct.merge(Window { end_room_time_us, end_us: 0 });
-            self.needs_report |= excess_us > UNREPORTED_CONTACT_US;
+            self.needs_report |= end_room_time_us > logged.end_room_time_us + UNREPORTED_CONTACT_US;
         }
     }
 

@@ -31,7 +31,7 @@ pub use self::schedule::TICK_PHASE_COUNT;
 use self::tail::Tail;
 pub(crate) use self::waits::Waits;
 use crate::Host;
-use crate::clock_drift::ClockDrift;
+use crate::clock_drift::AbsenceDrift;
 use crate::message::Sender;
 use crate::presence::{ClockReading, Presence};
 
@@ -80,7 +80,7 @@ pub(crate) struct Sequencer {
     /// from then on can advance room time faster than real time.
     resumed_at: ClockReading,
     /// Present once a seat has been absent.
-    clock_drift: Option<Box<ClockDrift>>,
+    clock_drift: Option<Box<AbsenceDrift>>,
 }
 
 fn get_join_deadline_us(now_us: u64, age_us: u64, history: &History) -> u64 {
@@ -269,14 +269,8 @@ impl Sequencer {
             if self.tail.has_all_frames() || !self.tail.get_group_state(seats).is_some_and(is_absent) {
                 continue;
             }
-            let absent_frame_count = self.tail.get_group_state(seats).map_or(0, |state| state.absent_frame_count);
-            let absence_us = self.tail.get_settings().get_frame_time_us(absent_frame_count);
-            let excess_us = self.clock_drift.get_or_insert_default().measure_excess_us(
-                context.now_us,
-                absence_us,
-                context.replica,
-                host,
-            );
+            let drift = self.clock_drift.get_or_insert_default();
+            let excess_us = drift.take_excess_us(context.now_us, &self.tail, seats, context.replica, host);
             context.presence.discount_room_time(excess_us, &self.tail, seats);
             context.presence.extend_window(self.resumed_at, &self.tail, frame_us, seats);
             match context.presence.get_time_to_expiry_us(due_us, queue_delay_us, &self.tail, frame_us, seats) {

@@ -198,6 +198,38 @@ fn fast_clock_of_the_leader_does_not_shorten_the_window() {
 }
 
 #[test]
+fn drift_of_successive_leaders_adds_up() {
+    for (absence_ms, is_seated) in [(19_400, true), (21_000, false)] {
+        let mut world = World::start_match();
+        let first_leader = world.get_leader();
+        world.clock_drift_percent[first_leader] = 15;
+        world.players[0].set_link_up(false);
+        world.run_for_ms(9000);
+        world.is_running[first_leader] = false;
+        world.clock_drift_percent = [0; 3];
+        world.run_for_ms(400);
+        world.clock_drift_percent[world.get_leader()] = 15;
+        assert_eq!(reconnect_after(&mut world, absence_ms - 9400) != SEAT_EXPIRED, is_seated, "{absence_ms} ms");
+    }
+}
+
+#[test]
+#[should_panic(expected = "left: Playing")]
+fn known_issue_inputs_that_were_queued_in_a_pause_do_not_extend_the_window() {
+    let mut world = World::with_room(SETTINGS.with_tick_hz(5).with_frame_limit(10_000), Vec::new());
+    for (seat, prediction_window_frames) in [(0, 30), (1, 2)] {
+        world.add_player(&world.get_token(seat), SessionConfig { prediction_window_frames, ..Default::default() });
+    }
+    world.run_for_ms(3000);
+    world.is_running = [false; 3];
+    world.run_for_ms(7000);
+    world.is_running = [true; 3];
+    world.run_for_ms(700);
+    world.players[0].set_link_up(false);
+    assert_eq!(reconnect_after(&mut world, 22_000), SEAT_EXPIRED);
+}
+
+#[test]
 fn fast_clock_does_not_shorten_the_window_after_the_end() {
     let refusal = SessionState::Failed(SessionError::Refused(Refusal::RoomEnded));
     for fault_ms in [200, 2000, 6000, 17_000] {
