@@ -1,6 +1,7 @@
 //! A session with its own UDP sockets, clock and random seed. It starts threads only to resolve names.
 
 mod clock;
+mod receive_buffer;
 mod resolver;
 mod timestamps;
 
@@ -183,6 +184,7 @@ fn send_datagram(socket: &mut Option<UdpSocket>, destination: SocketAddr, datagr
             let ip = if destination.is_ipv6() { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
             let new_socket = UdpSocket::bind(SocketAddr::new(ip, 0))?;
             new_socket.set_nonblocking(true)?;
+            receive_buffer::enlarge_receive_buffer(&new_socket);
             timestamps::enable_timestamps(&new_socket)?;
             socket.insert(new_socket)
         }
