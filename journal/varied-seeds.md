@@ -73,7 +73,7 @@ A seed that passes at a later commit may only have another trace.
 | A 404 from a new server | 13010068 | Outside the guarantees: three empty servers knew only each other. The checker does exempt a spare's first start. It withdrew the exemption when the third server ran for 2 ms with an old disk, although the answering server learned no member from it. It is [corrected](api-rival-room-blocks-key.md#the-simulators-exemptions) |
 | A seat expires after 18.6 s of silence | 14003382 | A false alarm: all three servers that the client knew were dead, so its return reached no replica |
 | A result has a seat's last checksum, but not its outcome | 14012431 | [A periodic checksum arrived without the outcome](checksum-arrives-without-outcome.md) |
-| At 1 Hz, none of 11 frames has a returned player's input, or four inputs in a row are missed | 16003834, 12005530 | The first followed [a jump of the leader's clock](clock-jump-samples-inputs-ahead.md). The second passes at `df64dcb`, and was not traced |
+| At 1 Hz, none of 11 frames has a returned player's input, or four inputs in a row are missed | 16003834, 12005530 | The first followed [a jump of the leader's clock](clock-jump-samples-inputs-ahead.md). The second had [a leader with a wrong address](seed-misses-four-inputs.md) |
 | A refusal waits 20 s while a server is dead and no player acknowledges | Eight, such as 11011383 | The documented wait exceeds the checker's 10 s |
 | With intact disks, a recovery waits for an absent seat, in the first seed a kicked one | 17003039, 17003047, 17003210 | Open |
 | A room misses the 5 s deadline after that wait, or in distant zones | 16006035, 16007408, 17002387, 17003308, 17004399; 17004990 and 17006338 were not read | Open. In 17003308 the recovery was still repeating after 25 s |
