@@ -261,8 +261,7 @@ fn hundreds_of_rooms_that_have_recovered_late_leave_the_listing_within_10_s_of_t
 }
 
 #[test]
-#[should_panic(expected = "has a second room")]
-fn known_issue_a_paused_room_keeps_its_key_if_its_last_server_does_not_return_from_a_power_loss() {
+fn a_paused_room_keeps_its_key_if_its_last_server_does_not_return_from_a_power_loss() {
     let execution = &mut Execution::new(Network::new(0).with_servers(7), String::new());
     execution.skip_seconds(20);
     assert_eq!(execution.request_keys(&[0], 1).len(), 1);
@@ -274,4 +273,7 @@ fn known_issue_a_paused_room_keeps_its_key_if_its_last_server_does_not_return_fr
     others.iter().for_each(|index| execution.network.restore_node(*index));
     execution.network.run_for_ms(30_000);
     execution.request_keys(&others, 1);
+    holders.into_iter().for_each(|index| execution.network.restore_node(index));
+    execution.network.run_for_ms(20_000);
+    assert_eq!(execution.request_keys(&others, 1).len(), 1);
 }
