@@ -18,16 +18,17 @@
 
 **Cost.** After a power loss from which a server returns late, about 30 bytes in up to six `members` files for each room that waits, and those searches until the rooms end.
 
-## What stays open
+## A paused room
 
-Two of a room's servers die, so it pauses on the third, and its key is otherwise only in the owners' memory. If that server does not return from a later power loss, the key makes a second room.
-The test is `known_issue_a_paused_room_keeps_its_key_if_its_last_server_does_not_return_from_a_power_loss`. Recording every paused room as stalled should close it, but would also record the rooms of a follower with a bad link. That has not been built.
+Two of a room's servers die, so it pauses on the third, and its key is otherwise only in the owners' memory. If that server did not return from a later power loss, the key made a second room: 4 of 64 keys on seven real servers.
+A holder now also records the rooms whose other replicas are down, and none of the 64 does. I first thought of every room without a leader, which would include those of a follower with a bad link.
+`a_paused_room_keeps_its_key_if_its_last_server_does_not_return_from_a_power_loss` failed before.
 
-With the fix, 5 of 2,000 seeds of `random_sides.rs` made a second room. Four of them also do at 506e2db. Seeds shift with each change of the messages.
+Before that second fix, 5 of 2,000 seeds of `random_sides.rs` made a second room. Four of them also do at 506e2db. Seeds shift with each change of the messages.
 
 | Seed | Cause, by its events |
 |---|---|
-| 1971 | The open case |
+| 1971 | Probably the paused room |
 | 1145, 1742 | Three servers with empty disks know only each other, which is outside the guarantees |
 | 474 | Both voters of an earlier list are cut off, and the one that changed it is wiped. That is outside them too |
 | 1215 | Probably the model, in which a drain does not move a room's replica |
