@@ -68,3 +68,29 @@ fn slow_game_loop_keeps_up_with_large_inputs() {
         assert!(count + 2 * tick_hz > expected_count, "{count} of {expected_count} frames at {tick_hz} Hz");
     }
 }
+
+/// Returns by how many frames a distant player with large frames lags 12 s after a 15 s outage.
+fn measure_lag_after_outage(has_failover: bool) -> u32 {
+    let mut world =
+        World::with_players(RoomSettings::new(8, 120, 128).with_frame_limit(100_000), SessionConfig::default());
+    world.players.iter_mut().for_each(|player| player.change_probability = 1.0);
+    world.players[0].set_rtt_ms(300);
+    world.run_for_ms(3000);
+    world.players[0].set_link_up(false);
+    world.run_for_ms(15_000);
+    world.players[0].set_link_up(true);
+    world.run_for_ms(1500);
+    let leader = world.get_leader();
+    world.is_running[leader] = !has_failover;
+    world.run_for_ms(10_500);
+    world.players[1].get_confirmed_frame_count() - world.players[0].get_confirmed_frame_count()
+}
+
+#[test]
+#[should_panic(expected = "frames after a failover")]
+fn known_issue_a_failover_does_not_throttle_a_catch_up() {
+    let lag_count = measure_lag_after_outage(false);
+    assert!(lag_count < 60, "the player lags by {lag_count} frames without a fault");
+    let lag_count = measure_lag_after_outage(true);
+    assert!(lag_count < 60, "the player lags by {lag_count} frames after a failover");
+}
