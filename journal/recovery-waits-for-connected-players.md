@@ -33,4 +33,4 @@ The first guess, that the client had forgotten when it sent the named datagram, 
 **Cost.** None.
 
 **What remains.** Two seeds of another sweep had every player connected, with expired leases. In 41004564 the room had had no new leader in 21 s of faults, and waits 21 s more. In 41001214 one server died and
-another restarted 0.44 s after the end of a long pause, before any lease was renewed, so the room waits for the dead server. The conditions for progress allow both. Why that takeover renewed no lease is not known.
+another restarted 0.44 s after the end of a long pause, before any lease was renewed, so the room waits for the dead server. The conditions for progress allow both. That takeover renewed no lease because [its report was lost](takeover-report-lost-behind-a-gap.md).

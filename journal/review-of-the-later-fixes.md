@@ -16,8 +16,6 @@ One is weaker: in `a_zone_that_is_cut_off…stops_no_key` the lost zone need not
 | Source | Case |
 |---|---|
 | Authors of fixes, by reading | An older session [can win](slow-loop-lets-older-session-win.md) beside a server of `c8de75d`. The others are closed: [100 launches](sessions-unordered-after-100-launches.md), [a late outcome](slow-loop-reports-outcome-late.md), and early frames [after a restart](spectator-early-after-a-restart.md) or [by forgery](spectator-forges-acknowledgements.md) |
-| 6,000 seeds at 49a22fb | 41001214 and 41004564 resume late, 41003283 has an unanswered join, and two stall a spectator |
-| 10,000 seeds at e771e13 | 42002301 resumes late. 42000018, 42000979, 42001089, 42002141, 42004314, 42007550 (1.6 s) and 42009730 stall. Not diagnosed |
-| A sweep of a build just before ae811a4 | 41400897 stalls a spectator for 4.8 s after a death. It passes at 49a22fb, so it may be a regression. Not diagnosed |
+| Sweeps of seeds | [Grouped by cause](varied-seeds.md#failures-by-cause). Its last table has those without a test |
 | Seeds of `c8de75d`'s ancestors | Never diagnosed: [six slow drains or recoveries](waits-in-drains-and-readiness.md#seeds-that-had-failed-on-such-waits), 8023264 and 8055124 (stalled streams) |
 | Earlier measurements | [Stalls of 430 ms](region-test.md), [skipped inputs](promise-check.md), [freezes on `mobile_5g`](margin-from-missed-inputs.md), [late browser inputs](browser-gateway.md), and [delays under 30 ms](failover-levers.md) |

@@ -62,6 +62,8 @@ None had a conflicting, altered or lost frame, or a broken invariant.
 | `df64dcb` | 16000000 | 12,000 | 12 | 8 |
 | `2be0cfb` | 17000000 | 12,000 | 19 | 9 |
 | `7b24da7` | 36000000 | 10,000 | 17 | 8 |
+| `506e2db` | 60000000 | 25,000 | 23 | 16 |
+| `7f31ef3` | 62000000 | 6,000 | 9 | 5 |
 
 A seed that passes at a later commit may only have another trace.
 
@@ -112,10 +114,42 @@ Seeds 21,000,000 to 21,031,000 at `418ba44` had no lost, changed or conflicting 
 Of the seeds 36,010,000 to 36,016,000 at `7b24da7`, 16 failed, none with a lost or changed frame: eight stalls, six rooms that did not resume within 5 s, one unanswered join (36014508) and one waiting spectator (36012310).
 The join met a recovery's 21 s wait for players. The spectator's room ended during a move, which completed 17 s later, just before the run's end. Before that [its leadership rotated](cut-off-reports-rotate-leadership.md) every 750 ms.
 
-Three failures at `49a22fb` have no directed test:
+## Failures by cause
 
-| Seed | What happened |
+These are all failures of the last two sweeps, and earlier ones from `49a22fb` (41…) and `e771e13` (42…), which were traced on builds of those commits or later ones.
+The causes are read from traces. A directed test shows that its trigger suffices, and does not replay a seed.
+
+**The checker is stricter than the servers can be** in three ways. It was left as it is.
+
+| Message | Seeds | Cause |
+|---|---|---|
+| `late in a recovery's wait for players`, for at most 21.5 s | 41004564, 60001259, 60007733, 60016058, 60022365, 60024009, 62002162, 62002433, 62003146; probably 42002301 and 60023291 | The [documented wait](recovery-waits-for-connected-players.md). The checker dates the leases by the last commit, which the players may not have received. In 60007733 and 60016058 the room had just been abandoned. The last seven were classified by their message or state alone |
+| `stuck`, with two candidates and a request for witnesses | 62001499 | Two servers failed 24 ms after the players could first use a leader, after a pause of over 19 s. The conditions for progress need 2 s. 41001214 was alike, and showed [a bug](takeover-report-lost-behind-a-gap.md) |
+| A spectator's stall of up to 20 s beside one faulty server | 41001657, 41400897, 42009730, 60008363, 60020683, 62003163 | [The last acknowledgement reached no running replica](stalls-acknowledgement-reaches-no-replica.md). It stays a known issue, because a frame is promised once that is sent |
+
+Two more are documented waits for the [stable prefix](stable-prefix.md). In 41003283 a backfilled player joined 40 ms after a server's death, and was answered after 20 s.
+In 60001474 all players kept relaunching, and a change of leader restarted a move's 20 s, so a death 30 s after a full disk paused the room for 6.6 s.
+
+**Stalls with a test that is expected to fail**
+
+| Cause | Seeds |
 |---|---|
-| 41003283 | A backfilled player joined 40 ms after a server's death and 20 ms before a requested end. Its answer took 20 s, probably the wait for the [stable prefix](stable-prefix.md) |
-| 41001657 | A spectator stalled for 323 ms after a failover at a match's start, until a second server failed |
-| 41002055 | A spectator stalled for 305 ms at 20 Hz while one server's links flapped |
+| [The path to clients drops large datagrams](stalls-size-limits.md) | 42007550, 60017607 |
+| [The leader's links do, after a wait](stalls-size-limits.md) | 60001299 |
+| [A rebind while a large entry waits](stalls-changes-of-path.md) | 60006731; probably 60001551 |
+| [A switch of the address family](stalls-changes-of-path.md) | 60005602; probably 42004314, with a wait in place of the failover |
+| [A relay is removed or dies](stalls-changes-of-path.md) | 60003299; probably 62003612 |
+| [Links flap near the tick rate](stalls-links-flap-at-the-tick-rate.md) | 60002335; probably 41002055 |
+| A server cannot send to distant clients | 60022566 |
+
+**Stalls without a test**
+
+| Case | Seeds |
+|---|---|
+| After a recovery, players have promised a higher epoch, which the leader starts only after 250 ms | 42002141, 60017028 |
+| A handover, or two clock jumps, during a wait for a player: 303 and 308 ms. A directed handover reached 239 ms | 62001568, 62001814 |
+| A failover between zones 200 ms or more apart exceeds its formula by about 50 ms. Directed deaths stayed 300 ms below it | 60018778, 60020807 |
+| A superseding session beside a faulty server: 315 and 316 ms | 42000018, 60021528 |
+| A distant spectator has two rebinds, or its follower is cut off: 335 and 301 ms. A directed cut reached 260 ms | 60003026, 42001089 |
+| An abandoned room's end reaches a spectator 500 ms after its last frame | 42000979 |
+| Not traced to a cause: 523 ms beside two faulty servers, and 954 ms after a recovery | 60021244, 62005871 |

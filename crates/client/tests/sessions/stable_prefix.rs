@@ -291,3 +291,25 @@ fn a_spectator_whose_delay_has_risen_still_gets_entries_in_answer_to_its_hedges(
     let gap_us = world.players[spectator].stats.max_receipt_gap_us;
     assert!((1..300_000).contains(&gap_us), "{gap_us} us");
 }
+
+#[test]
+#[should_panic(expected = "the spectator lacks an acknowledged frame")]
+fn known_issue_a_spectator_gets_a_frame_whose_only_acknowledgement_went_to_a_dead_leader() {
+    for delay_ms in 0..50 {
+        let (mut world, [leader, ..]) = start_match(1);
+        let spectator = add_spectator(&mut world);
+        // The followers learn that a frame is stable a tick later, and only a nearby player has it before then.
+        world.players[0].set_rtt_ms(2);
+        world.run_for_ms(2000 + delay_ms);
+        world.is_running[leader] = false;
+        let frame_count = world.players[0].get_confirmed_frame_count();
+        // The player sends one more round, and goes offline before it hedges.
+        let datagram_count = world.players[0].uplink.datagram_counts[leader];
+        world.run_for_ms(17);
+        assert!(world.players[0].uplink.datagram_counts[leader] > datagram_count, "the player has sent nothing");
+        world.players[0].set_link_up(false);
+        world.run_for_ms(1000);
+        let received_count = world.players[spectator].get_confirmed_frame_count();
+        assert!(received_count >= frame_count, "the spectator lacks an acknowledged frame, with delay_ms = {delay_ms}");
+    }
+}
