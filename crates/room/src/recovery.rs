@@ -31,6 +31,8 @@ const HISTORY_CHECK_TIMEOUT_US: u64 = 750_000;
 const UNCONTACTED_HISTORY_CHECK_TIMEOUT_US: u64 = 1_500_000;
 /// After an isolation, a check waits as long again for word from the room's members, but at most this long.
 const MAX_REJOIN_DELAY_US: u64 = 3_000_000;
+/// How long returning players have to acknowledge a move before they are asked to testify, and so to discard its entry.
+const MOVE_RECEIPT_TIMEOUT_US: u64 = 1_000_000;
 /// How often the flushed entries that a report needs are requested again.
 const LOAD_RETRY_US: u64 = 10_000;
 /// The next recovery attempt must exceed the epoch that a witness reports, so a false report could use up all epochs.
@@ -73,6 +75,12 @@ fn is_log_complete(check: HistoryCheck, verdicts: &[Verdict]) -> bool {
 /// Returns whether a node that supports this replica's recovery has not restarted, so that its log is no old copy.
 fn has_running_voter(replica: &Replica, host: &impl Host) -> bool {
     replica.get_supporters().chain([host.get_local()]).any(|member| replica.is_voter(member.id))
+}
+
+/// Returns whether a move awaits a player's acknowledgement of an entry that this replica can send.
+#[inline]
+fn is_move_deliverable(replica: &Replica) -> bool {
+    replica.get_awaited_receipt().is_some_and(|length| length <= replica.get_commit_length())
 }
 
 /// Returns whether `seats` can have a player in some continuation of the `committed` history.
@@ -156,6 +164,8 @@ pub(crate) struct Recovery {
     start_us: Option<u64>,
     /// When checks ran before this node had heard of most of its cluster.
     isolation_us: Option<Range<u64>>,
+    /// When the first player was heard while a move awaited an acknowledgement.
+    move_contact_us: Option<u64>,
     /// The epoch of the latest request for which another node has reported its [`VoterLease`].
     pub peer_lease_epoch: u64,
     pub check_notices: CheckNotices,
@@ -172,6 +182,22 @@ impl Recovery {
     /// Takes in that the room has a leader, which ends the pause.
     pub fn handle_leader(&mut self) {
         *self = Self::default();
+    }
+
+    /// Takes in that a player has sent a message during the pause.
+    #[inline]
+    pub fn handle_player_contact(&mut self, now_us: u64, replica: &Replica) {
+        if is_move_deliverable(replica) {
+            self.move_contact_us.get_or_insert(now_us);
+        }
+    }
+
+    /// Returns what to ask of the players. One acknowledgement of a move may make a recovery by witnesses needless.
+    #[cold]
+    pub fn get_player_request(&self, now_us: u64, replica: &Replica) -> Option<ReportRequest> {
+        let is_move_awaited = is_move_deliverable(replica)
+            && self.move_contact_us.is_none_or(|contact_us| now_us < contact_us + MOVE_RECEIPT_TIMEOUT_US);
+        self.get_report_request(now_us, replica).filter(|request| request.is_history_check || !is_move_awaited)
     }
 
     /// Returns the request of this replica's recovery, or else that of another replica's history check.
@@ -288,6 +314,10 @@ impl Recovery {
             }
         };
         let deadline_us = self.update_silence_deadline(now_us, epoch, replica);
+        if self.get_player_request(now_us, replica).is_none() {
+            // A session that the log does not name has the whole timeout from when it is asked.
+            self.silence_deadline = None;
+        }
         let seat_deadline_us = self.update_seat_deadline(now_us, epoch, replica, history, host).max(deadline_us);
         // Another recovery may have discarded an end that is not stable, and the third node would be the one to know.
         let is_end_final = history.has_ended()

@@ -153,6 +153,9 @@ impl Room {
         relay_id: Option<MemberId>,
         host: &mut impl Host,
     ) {
+        if self.leadership.is_leaderless() {
+            self.cold.recovery.handle_player_contact(now_us, &self.replica);
+        }
         if upstream.witness.is_some() {
             self.handle_witness_report(now_us, sender, upstream, host);
         }
@@ -204,6 +207,8 @@ impl Room {
     fn handle_witness_report(&mut self, now_us: u64, sender: Sender, upstream: &Upstream, host: &mut impl Host) {
         self.handle_receipt(now_us, sender.seats, upstream, host);
         let recovery = &mut self.cold.recovery;
+        // A relayed report may be the only sign of a player.
+        recovery.handle_player_contact(now_us, &self.replica);
         if recovery.handle_report(sender, upstream, &self.replica, &self.committed, host) {
             self.due_stages.insert(StageSet::ALL_WORK);
         } else if let Some(notice) = recovery.check_notices.find_current_notice(now_us)
@@ -435,7 +440,7 @@ impl Room {
             status_version: self.status_version,
             unavailable_s: self.leadership.get_unavailable_s(now_us),
             report_request: match self.leadership.is_leaderless() {
-                true => self.cold.recovery.get_report_request(now_us, &self.replica),
+                true => self.cold.recovery.get_player_request(now_us, &self.replica),
                 false => None,
             },
         };

@@ -254,7 +254,7 @@ impl Replica {
             |voters: &Configuration| find_quorum(voters, is_committed, is_deletion_excluded, &supporters);
         let configuration = self.get_candidate_configuration()?;
         let incoming_quorum = self.find_stable_move_target().and_then(|target| find_quorum_in(&target));
-        incoming_quorum.filter(|quorum| self.can_start_election(quorum.rule)).or_else(|| find_quorum_in(configuration))
+        incoming_quorum.filter(|quorum| quorum.rule == RecoveryRule::Majority).or_else(|| find_quorum_in(configuration))
     }
 
     /// Returns whether the room may have ended long ago: no other member has it, and one may have deleted its tombstone.

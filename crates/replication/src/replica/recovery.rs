@@ -154,7 +154,10 @@ impl Replica {
         let RecoveryPhase::Complete(rule) = phase else { return self.set_recovery_phase(phase) };
         let voters: Vec<Member> = self.get_supporters().copied().chain([*host.get_local()]).collect();
         let find_member = |node_id: NodeId| voters.iter().find(|voter| voter.id.node_id == node_id).copied();
-        let configuration = self.log.get_configuration().map(|old| old.with_identities(find_member));
+        // The quorum may be of the incoming half alone.
+        let move_target = self.find_stable_move_target().filter(|_| rule == RecoveryRule::Majority);
+        let configuration =
+            move_target.as_ref().or(self.log.get_configuration()).map(|old| old.with_identities(find_member));
         self.win_campaign(
             now_us,
             Control { recovery_rule: Some(rule), ..Control::new(self.state.ballot, configuration) },

@@ -68,6 +68,8 @@ struct Budget {
     initial_flush_mask: u8,
     /// Faults that are in force from the start, for configurations too large to try them at every step.
     starts_without_player: bool,
+    /// A roommate of the player stays away, so no recovery from two nodes completes.
+    has_absent_witness: bool,
     /// Node 3 has replaced node 2 with only a checkpoint and the tail, and gets no prefix while the network is split.
     starts_without_prefix: bool,
     initial_side_mask: u8,
@@ -186,7 +188,10 @@ impl State {
         let requests = replicas().filter(|(_, replica)| replica.get_witness_request().is_some());
         let requests = requests.filter(|(_, replica)| {
             replica.get_history_check().is_some()
-                || self.sessions.map_or_else(|| player.has_testimony(replica), |sessions| sessions.has_reports(replica))
+                || !self.budget.has_absent_witness
+                    && self
+                        .sessions
+                        .map_or_else(|| player.has_testimony(replica), |sessions| sessions.has_reports(replica))
         });
         let loads = self.get_nodes().filter(|&node| world.get_node(node).host.requested_index.is_some());
         let can_fetch = !self.budget.starts_without_prefix || self.is_fully_connected();
@@ -241,6 +246,7 @@ impl State {
         let is_informed_voter = |node: &usize| {
             self.world.find_replica(*node).is_some_and(|replica| {
                 replica.get_members().count() == 4
+                    && (0..4).all(|node| replica.get_members().any(|voter| get_node_index(voter.id) == node))
                     && replica.get_members().take(3).any(|voter| voter.id == self.world.get_member(*node).id)
                     && replica.get_awaited_receipt().is_none_or(|length| length <= replica.get_commit_length())
             })
@@ -556,8 +562,8 @@ impl Model for ReplicationModel {
                     || state.is_settled()
             }),
             Property::always("the incoming half completes a committed move", |model: &Self, state: &State| {
-                let Budget { replacement_count, restart_count, wipe_count, .. } = model.budget;
-                (replacement_count, restart_count, wipe_count) != (1, 0, 0)
+                let Budget { replacement_count, restart_count, wipe_count, has_absent_witness, .. } = model.budget;
+                (replacement_count, restart_count, wipe_count) != (1, has_absent_witness.into(), 0)
                     || !state.is_player_receiving
                     || state.world.get_leaders().next().is_some()
                     || state.get_next_step().is_some()
@@ -600,6 +606,7 @@ define_checks! {
     reordering: 3, { proposal_count: 1, transfer_count: 1, reordering_count: 1 };
     membership: 4, { replacement_count: 1, partition_count: 1, proposal_count: 1 };
     move_without_player: 4, { replacement_count: 1, partition_count: 1, proposal_count: 1, player_outage_count: 1, starts_without_player: true, initial_side_mask: 0b0100 };
+    move_with_absent_witness: 4, { replacement_count: 1, restart_count: 1, disk_fault_count: 1, player_outage_count: 1, starts_without_player: true, has_absent_witness: true, initial_side_mask: 0b0100, restart_exclusion_mask: 0b1100 };
     #[ignore = "minutes"]
     deep_move_without_player: 4, { replacement_count: 1, partition_count: 1, restart_count: 1, disk_fault_count: 1, player_outage_count: 1, starts_without_player: true, initial_side_mask: 0b0100, restart_exclusion_mask: 0b1100 };
     recovery: 3, { restart_count: 2, disk_fault_count: 1, proposal_count: 1 };

@@ -357,17 +357,28 @@ fn a_returning_player_completes_a_move_after_a_second_death() {
     assert!(get_metric(&outcome, "confirmed_frames") >= ROOM_COUNT as f64 * 16.5 * 20.0, "{}", outcome.report);
 }
 
-#[test]
-#[should_panic(expected = "rooms stay paused")]
-fn known_issue_a_returning_player_completes_a_move_after_a_restart_without_its_roommate() {
-    let faults_and_events = "{ at_s = 2, kind = 'power_loss', target = 'zone:2', expect = 'failover' },
-        { at_s = 8, kind = 'power_loss', target = 'zone:1', expect = 'pause', restart_after_s = 1 }]
-        client_events = [{ at_s = 1, kind = 'outage', select = 'seats:0', absence_s = 10 },
-        { at_s = 1, kind = 'outage', select = 'seats:1', absence_s = 100 }";
-    let mut scenario = create_scenario(4, 20, faults_and_events);
+fn assert_returning_player_completes_move(disk: &str) {
+    let faults_and_events = format!(
+        "{{ at_s = 2, kind = 'power_loss', target = 'zone:2', expect = 'failover' }},
+        {{ at_s = 8, kind = 'power_loss', target = 'zone:1', expect = 'pause', restart_after_s = 1, disk = '{disk}' }}]
+        client_events = [{{ at_s = 1, kind = 'outage', select = 'seats:0', absence_s = 10 }},
+        {{ at_s = 1, kind = 'outage', select = 'seats:1', absence_s = 100 }}"
+    );
+    let mut scenario = create_scenario(4, 20, &faults_and_events);
     (scenario.room_classes[0].players, scenario.room_classes[0].tick_hz) = (2.0.into(), 20.0.into());
     let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
     assert!(get_metric(&outcome, "confirmed_frames") >= ROOM_COUNT as f64 * 16.5 * 20.0, "rooms stay paused");
+}
+
+#[test]
+fn a_returning_player_completes_a_move_after_a_restart_without_its_roommate() {
+    assert_returning_player_completes_move("intact");
+}
+
+#[test]
+#[should_panic(expected = "rooms stay paused")]
+fn known_issue_a_returning_player_completes_a_move_after_a_wipe_without_its_roommate() {
+    assert_returning_player_completes_move("empty");
 }
 
 fn assert_rooms_survive_outage_and_wipe(departure_s: u32) {
