@@ -122,7 +122,14 @@ impl Replica {
         let is_superseded_learner = self.get_members().all(|member| member.id.node_id != local_id.node_id)
             && highest_ballot > self.state.ballot
             && highest_ballot.is_recovery();
-        if has_promised_other || is_superseded_learner {
+        // Nor does a node hear a rival behind a broken link. It only sees its supporter promise a higher epoch.
+        let is_higher_promise =
+            |answer: &Answer| answer.status.ballot > self.state.ballot && answer.status.ballot.is_recovery();
+        let has_lost_supporter = rule == RecoveryRule::Witnesses
+            && self.voted_for == Some(local_id)
+            && self.state.ballot.epoch > self.log.get_last_position().ballot.epoch
+            && self.get_answers().iter().any(is_higher_promise);
+        if has_promised_other || is_superseded_learner || has_lost_supporter {
             return Some(DeferralReason::OtherRecoveryRunning);
         }
         (rule == RecoveryRule::Witnesses || self.has_better_rival(&[Activity::Electable, Activity::Waiting], host))
