@@ -115,7 +115,7 @@ fn a_returning_player_objects_to_short_logs_wherever_they_end() {
 
 impl Match {
     /// Stops the lagging node, and runs `play`. All three nodes then restart without what that has added.
-    fn lose_entries<T>(&mut self, play: impl FnOnce(&mut Self) -> T) -> T {
+    pub(super) fn lose_entries<T>(&mut self, play: impl FnOnce(&mut Self) -> T) -> T {
         let batch_counts = [0, 1, 2].map(|node| self.world.get_batch_count(node));
         self.world.is_running[self.lagging] = false;
         let result = play(self);

@@ -360,3 +360,68 @@ fn known_issue_the_only_player_testifies_to_two_servers_after_a_relaunch_while_t
     game.stop_lagging_node();
     assert_two_servers_recover_after_relaunch(game, 3000);
 }
+
+#[test]
+fn two_equal_logs_without_a_link_do_not_preempt_each_others_recoveries() {
+    for (is_one_way, absence_ms) in [(false, 0), (true, 0), (false, 5000)] {
+        let mut game = Match::new(SETTINGS);
+        let (leader, first, second) = (game.leader, game.lagging, game.follower);
+        game.world.is_peer_link_blocked[first][second] = true;
+        game.world.is_peer_link_blocked[second][first] = !is_one_way;
+        // The leader loses the entries that it has sent and not synced.
+        game.world.is_disk_stalled[leader] = true;
+        game.world.run_for_ms(20);
+        (game.world.is_running[leader], game.world.is_disk_stalled[leader]) = (false, false);
+        game.world.run_for_ms(1000);
+        game.world.restart_node(leader);
+        game.world.is_running[leader] = true;
+        game.set_links_up(absence_ms == 0);
+        game.world.run_for_ms(absence_ms);
+        game.set_links_up(true);
+        game.world.run_for_ms(3000);
+        game.world.measure_for_ms(1000);
+        let frame_count = game.world.players[0].stats.confirmed_frame_count;
+        assert!(frame_count > 50, "{frame_count} frames for {:?}", (is_one_way, absence_ms));
+    }
+}
+
+/// Lets `crashing_node` run for 500 ms of each 600, and returns whether player 1 gets new frames within `timeout_s`.
+fn resumes_in_crash_loop(world: &mut World, crashing_node: usize, timeout_s: u64) -> bool {
+    world.run_for_ms(50);
+    let frame_count = world.players[1].get_confirmed_frame_count();
+    (0..timeout_s * 1000 / 600).any(|_| {
+        world.run_for_ms(450);
+        world.is_running[crashing_node] = false;
+        world.run_for_ms(100);
+        world.restart_node(crashing_node);
+        world.is_running[crashing_node] = true;
+        world.run_for_ms(50);
+        world.players[1].get_confirmed_frame_count() > frame_count + 20
+    })
+}
+
+#[test]
+fn a_server_that_crashes_soon_after_each_start_does_not_block_a_recovery() {
+    for (is_player_absent, timeout_s) in [(true, 30), (false, 8)] {
+        for crashing_node in 0..3 {
+            let mut world = Match::new(SETTINGS).world;
+            world.players[0].set_link_up(!is_player_absent);
+            (0..3).for_each(|node| world.restart_node(node));
+            let has_resumed = resumes_in_crash_loop(&mut world, crashing_node, timeout_s);
+            assert!(has_resumed, "no frame for {:?}", (is_player_absent, crashing_node));
+        }
+    }
+}
+
+#[test]
+fn a_player_who_returns_within_its_window_objects_during_a_crash_loop() {
+    for crashing_node in 0..3 {
+        let mut game = Match::new(SETTINGS);
+        game.world.players[1].set_link_up(false);
+        game.lose_entries(|game| game.world.run_for_ms(1000));
+        game.world.players[1].set_link_up(true);
+        assert!(!resumes_in_crash_loop(&mut game.world, crashing_node, 19));
+        game.set_links_up(true);
+        assert!(!resumes_in_crash_loop(&mut game.world, crashing_node, 15), "crashing_node = {crashing_node}");
+    }
+}
