@@ -6,6 +6,19 @@
 
 **Cause.** With the new boot, the outgoing half satisfies rule 3, so all nodes promise an epoch. That recovery needs the absent player, and the promise rules out an election by the incoming half.
 
-**Not fixed.** The recovery could wait for a player's acknowledgement of the joint entry while two incoming voters run. That changes a rule, and was not attempted.
+**Fix.** Two running incoming voters of a stable move may also start a new epoch alone, with the final configuration as its first entry. That is the quorum that could already elect a leader.
+A player who is asked to testify discards the move's entry, so a replica that can send that entry asks only after an acknowledgement, or 1 s after it first hears a player.
 
-**Test.** `known_issue_a_returning_player_completes_a_move_after_a_restart_without_its_roommate`.
+**Rejected.** Not starting the recovery meanwhile (on paper) delays the promises, and the leases that a later recovery needs would expire.
+
+| Rooms of 40 that stay paused, simulated, for three choices of the second server | Without the delayed request | With it | The same with 10% loss |
+|---|---|---|---|
+| It restarts with its disk | 17 to 22 | 0 | 0 to 1 |
+| It restarts with an empty disk | 17 to 22 | 14 to 22 | 8 to 15 |
+
+**Open.** A replica with an empty disk knows nothing of the move, and passes the request on at once. The coordinator can also miss the acknowledgement before another replica asks.
+
+**Tests.** The model `move_with_absent_witness` and `a_returning_player_completes_a_move_after_a_restart_without_its_roommate` failed before. `known_issue_a_returning_player_completes_a_move_after_a_wipe_without_its_roommate` has the rest.
+`deep_move_without_player` (55.9 million states), `deep_move_with_old_disk` (16.7) and `deep_move_with_two_restarts` (17.9) found no violation.
+
+**Cost.** A recovery by witnesses during such a move takes up to 1.75 s longer.
