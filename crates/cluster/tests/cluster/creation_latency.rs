@@ -42,6 +42,15 @@ fn a_server_that_sends_but_cannot_receive_delays_no_creation_by_a_second() {
 }
 
 #[test]
+fn a_server_whose_large_messages_are_lost_delays_no_creation_by_a_second() {
+    for (server_count, max_message_bytes) in (4..8).zip([60, 100, 150, 300]) {
+        let mut network = Network::new(server_count as u64).with_servers(server_count);
+        network.nodes[3].max_message_bytes = max_message_bytes;
+        assert_creation_within(&mut network, 1000, |_, _| {});
+    }
+}
+
+#[test]
 fn a_server_that_reaches_only_one_other_delays_no_creation_by_a_second() {
     for server_count in 4..10 {
         let mut network = Network::new(server_count as u64).with_servers(server_count);

@@ -95,3 +95,19 @@ fn a_follower_keeps_a_leader_whose_other_link_is_good() {
     let count = (0..1000).filter(is_leaderless).count();
     assert!(count <= 30, "the follower had no leader to relay to in {count} of 1000 samples");
 }
+
+#[test]
+fn a_server_that_restarts_with_the_client_address_of_another_has_no_replica_after_30_s() {
+    for disk in [DiskState::Intact, DiskState::Empty] {
+        let mut simulation = start_cluster(4, 4, ROOM_CLASS);
+        simulation.run_for_s(8);
+        let has_replica = |simulation: &Simulation| simulation.servers[1].threads[0].node.get_rooms().next().is_some();
+        assert!(has_replica(&simulation));
+        simulation.execute_action(1, ServerAction::Kill);
+        simulation.servers[1].advertised_server = Some(2);
+        simulation.start_server(1, disk);
+        simulation.run_for_s(30);
+        assert!(!has_replica(&simulation), "disk = {disk:?}");
+        assert_eq!(simulation.sum_metric(|metrics| metrics.under_replicated_room_count), 0, "disk = {disk:?}");
+    }
+}

@@ -32,6 +32,13 @@ fn latency_is_normal_within_500_ms_after_the_links_of_a_leader_become_slow() {
 }
 
 #[test]
+#[should_panic(expected = "failover_recovery_max_ms exceeds 500")]
+fn known_issue_latency_is_normal_within_500_ms_after_a_leaders_round_trip_has_risen_to_25_ms() {
+    let fault = r#"{ at_s = 3, kind = "delay_packets", delay_ms = 12, target = "busiest", expect = "degraded" }"#;
+    assert_metric_at_most(&simulate_faults(4, 6, fault), "failover_recovery_max_ms", 500.0);
+}
+
+#[test]
 fn latency_is_normal_within_500_ms_after_the_links_of_a_full_thread_become_slow() {
     let fault = r#"{ at_s = 3, kind = "delay_packets", delay_ms = 18, target = "busiest", expect = "degraded" }"#;
     let mut scenario = create_scenario(3, 5, fault);

@@ -7,6 +7,7 @@ use crate::{assert_metric_at_most, get_metric};
 
 const ANALOG_INPUTS: &str = include_str!("../../../../scenarios/analog-inputs.toml");
 const LOSSY_CATCH_UP: &str = include_str!("../../../../scenarios/lossy-catch-up.toml");
+const OTHER_NETWORKS: &str = include_str!("../../../../scenarios/other-networks.toml");
 
 fn assert_gates_hold(scenario: &Scenario) -> RunOutcome {
     let outcome =
@@ -70,7 +71,7 @@ fn a_lossy_uplink_of_under_five_times_the_input_rate_freezes_few_frames() {
 }
 
 #[test]
-#[should_panic(expected = "freeze_share")]
+#[should_panic(expected = "freeze_share exceeds 0.05")]
 fn known_issue_a_narrow_and_lossy_uplink_freezes_few_frames() {
     let mut scenario = vary_analog_inputs(64.0, 0.1, 60.0, 12);
     scenario.duration_s = 15.0;
@@ -83,6 +84,43 @@ fn random_loss_does_not_slow_a_catch_up() {
     let mut scenario = Scenario::parse(LOSSY_CATCH_UP).unwrap();
     scenario.duration_s = 25.0;
     assert_metric_at_most(&assert_gates_hold(&scenario), "catch_up_p99_ms", 1500.0);
+}
+
+#[test]
+fn a_player_catches_up_with_the_largest_frames_within_10_s_on_a_distant_and_lossy_link() {
+    let mut scenario = Scenario::parse(LOSSY_CATCH_UP).unwrap();
+    (scenario.duration_s, scenario.size.single_machine.rooms) = (36.0, 2);
+    let class = &mut scenario.room_classes[0];
+    (class.players, class.tick_hz) = (8.0.into(), 120.0.into());
+    (class.input_bytes, class.input_changes_per_s) = (128.0.into(), 480.0.into());
+    scenario.profiles.get_mut("lossy").unwrap().base_rtt_ms = 250.0.into();
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    assert_metric_at_most(&outcome, "catch_up_max_ms", 10_000.0);
+}
+
+/// Asserts the target of `other-networks` for its `mobile_5g` profile, at a prediction window of 8 frames.
+fn assert_mobile_freezes_meet_the_target(fsync_ms: f64) {
+    let mut scenario = Scenario::parse(OTHER_NETWORKS).unwrap();
+    scenario.room_classes.truncate(1);
+    scenario.room_classes[0].share = 1.0;
+    scenario.network_mix = [("mobile_5g".into(), 1.0)].into();
+    (scenario.duration_s, scenario.size.single_machine.rooms) = (20.0, 16);
+    (scenario.client.prediction_window_frames, scenario.infrastructure.fsync_ms) = (8, Some(fsync_ms.into()));
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    assert_metric_at_most(&outcome, "freeze_vs_reference_max", 1.25);
+}
+
+#[test]
+fn a_mobile_link_with_a_short_window_freezes_like_the_reference_if_syncs_are_fast() {
+    assert_mobile_freezes_meet_the_target(0.5);
+}
+
+#[test]
+#[should_panic(expected = "freeze_vs_reference_max exceeds 1.25")]
+fn known_issue_a_mobile_link_with_a_short_window_freezes_like_the_reference_if_syncs_take_8_ms() {
+    assert_mobile_freezes_meet_the_target(8.0);
 }
 
 #[test]

@@ -27,3 +27,14 @@ fn mass_disconnect_of_links_with_earlier_spikes_delays_roommates_by_at_most_one_
     assert_metric_at_most(&outcome, "roommate_p99_increase_ms", 17.0);
     assert_metric_at_most(&outcome, "probe_freeze_share_max", 0.0);
 }
+
+#[test]
+#[should_panic(expected = "roommate_p99_increase_ms exceeds 17")]
+fn known_issue_mass_disconnect_in_a_small_cluster_delays_roommates_by_at_most_one_tick() {
+    let text = include_str!("../../../../scenarios/reconnect-storm-with-failover.toml");
+    let mut scenario = Scenario::parse(text).unwrap();
+    (scenario.size.single_machine.rooms, scenario.duration_s) = (60, 36.0);
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert!(outcome.report.passed, "{}", outcome.report);
+    assert_metric_at_most(&outcome, "roommate_p99_increase_ms", 17.0);
+}
