@@ -9,4 +9,4 @@ A model reviewer gave each a directed case on virtual time. A case that passes d
 | Creation takes over 1 s beside a server with a small MTU | 36006438 | Not in 28 runs of the control plane: `a_server_whose_large_messages_are_lost_delays_no_creation_by_a_second`. Its rooms commit without that limit, so **this does not refute the seed**. In whole-system runs the slowest creation took 0.4 to 3.7 s, with requests to the sick server not told apart |
 | A server in a crash loop wins elections between its crashes | 5932754 | It never led again in 48 runs with three servers and 1 to 100 ms between zones. Those had no other election for it to win, so **this does not refute the seed** either |
 
-**Not tried.** Inputs that the [promise check](promise-check.md) skipped without a fault, and a stalled client whose last datagrams [reach only a paused server](reconnect-window.md).
+**Not tried.** Inputs that the [promise check](promise-check.md) skipped without a fault, and the stalled stream of seed 8023264.

@@ -17,5 +17,5 @@ One is weaker: in `a_zone_that_is_cut_off…stops_no_key` the lost zone need not
 |---|---|
 | Authors of fixes, by reading | An older session [can win](slow-loop-lets-older-session-win.md) beside a server of `c8de75d`. The others are closed: [100 launches](sessions-unordered-after-100-launches.md), [a late outcome](slow-loop-reports-outcome-late.md), and early frames [after a restart](spectator-early-after-a-restart.md) or [by forgery](spectator-forges-acknowledgements.md) |
 | Sweeps of seeds | [Grouped by cause](varied-seeds.md#failures-by-cause). Its last table has those without a test |
-| Seeds of `c8de75d`'s ancestors | Never diagnosed: [six slow drains or recoveries](waits-in-drains-and-readiness.md#seeds-that-had-failed-on-such-waits), 8023264 and 8055124 (stalled streams) |
-| Earlier measurements | [Stalls of 430 ms](region-test.md), [skipped inputs](promise-check.md), [freezes on `mobile_5g`](margin-from-missed-inputs.md), [late browser inputs](browser-gateway.md), and [delays under 30 ms](failover-levers.md) |
+| Seeds of `c8de75d`'s ancestors | Never diagnosed: [six slow drains or recoveries](waits-in-drains-and-readiness.md#seeds-that-had-failed-on-such-waits), and [others that did not repeat](old-leads-that-did-not-repeat.md) |
+| Earlier measurements | [Stalls of 430 ms](region-test.md), [skipped inputs](promise-check.md) and [late browser inputs](browser-gateway.md). [Freezes on `mobile_5g`](slow-syncs-freeze-short-windows.md) and [delays under 30 ms](leader-with-a-small-delay-stays.md) now have tests |
