@@ -371,3 +371,40 @@ fn follower_that_has_lagged_does_not_stall_a_spectator_that_moves_to_it() {
     world.run_for_ms(3000);
     assert_even_playback(&world);
 }
+
+/// Returns the delay of the first frame after a pause that one follower has missed. `restore` gets that follower.
+fn measure_delay_after_missed_pause_ms(wait_ms: u64, restore: impl Fn(&mut World, usize)) -> u64 {
+    let (mut world, mut times_us) = (start_match(SETTINGS.with_tick_hz(10), 8000), Default::default());
+    let lagging = (world.get_leader() + 1) % 3;
+    world.has_peer_link[lagging] = false;
+    record_receipt_times(&mut world, 1000, &mut times_us);
+    world.is_disk_stalled = [true; 3];
+    record_receipt_times(&mut world, 3000, &mut times_us);
+    let first_frame = times_us[0].len();
+    world.is_disk_stalled = [false; 3];
+    record_receipt_times(&mut world, wait_ms, &mut times_us);
+    world.has_peer_link[lagging] = true;
+    restore(&mut world, lagging);
+    record_receipt_times(&mut world, 7000, &mut times_us);
+    (times_us[1][first_frame] - times_us[0][first_frame]) / 1000
+}
+
+#[test]
+fn follower_that_has_missed_a_pause_keeps_the_delay_of_its_burst() {
+    for wait_ms in [2000, 2250, 2500, 2750] {
+        let delay_ms = measure_delay_after_missed_pause_ms(wait_ms, restrict_spectator);
+        assert!((7800..8500).contains(&delay_ms), "the delay is {delay_ms} ms, and wait_ms is {wait_ms}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "the delays are")]
+fn known_issue_burst_keeps_its_delay_if_all_nodes_restart_before_a_follower_has_heard_of_it() {
+    let delays_ms = [2000, 2500].map(|wait_ms| {
+        measure_delay_after_missed_pause_ms(wait_ms, |world, lagging| {
+            (0..3).for_each(|index| world.restart_node(index));
+            restrict_spectator(world, lagging);
+        })
+    });
+    assert!(delays_ms.iter().all(|delay_ms| *delay_ms >= 7800), "the delays are {delays_ms:?} ms");
+}

@@ -12,6 +12,7 @@ use framelog_replication::{Log, Replica};
 
 use super::path::Path;
 use super::send_window::{SendWindow, SpanKind};
+use super::spectators::PlaybackStart;
 use crate::message::Sender;
 use crate::sequencer::{Schedule, get_presence_timeout_us};
 use crate::{Host, TrafficClass, TrafficContent};
@@ -71,6 +72,7 @@ struct ColdState {
     takeover_sequence: u16,
     /// The highest length that a delayed spectator has been sent, or has shown a receipt for.
     proven_length: u32,
+    playback_start: Option<PlaybackStart>,
 }
 
 #[derive(Debug)]
@@ -162,6 +164,7 @@ impl Connection {
                 transfer_budget_full_us: 0,
                 takeover_sequence: 0,
                 proven_length: 0,
+                playback_start: None,
             }),
         }
     }
@@ -214,6 +217,16 @@ impl Connection {
     /// Returns a length that some replica has released to this delayed spectator. Its acknowledgements could be false.
     pub fn get_proven_length(&self) -> u32 {
         if self.is_delayed_spectator() { self.cold.proven_length } else { 0 }
+    }
+
+    pub fn get_playback_start(&self) -> Option<PlaybackStart> {
+        if self.is_delayed_spectator() { self.cold.playback_start } else { None }
+    }
+
+    pub fn set_playback_start(&mut self, playback_start: Option<PlaybackStart>) {
+        if self.is_delayed_spectator() {
+            self.cold.playback_start = playback_start;
+        }
     }
 
     pub fn find_round_trip_us(&self) -> Option<u64> {

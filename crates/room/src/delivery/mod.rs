@@ -11,6 +11,7 @@ mod takeover;
 #[cfg(test)]
 mod tests;
 
+use std::cell::Cell;
 use std::net::SocketAddr;
 
 use framelog_protocol::{
@@ -379,6 +380,7 @@ impl Delivery {
         for connection in self.connections.get_spectators() {
             let Grant::Spectator { delay_ms } = connection.get_grant() else { continue };
             let proven_length = connection.get_proven_length();
+            let playback_start = Cell::new(connection.get_playback_start());
             let get_visible_length = || {
                 spectators::get_visible_length(
                     now_us,
@@ -386,6 +388,7 @@ impl Delivery {
                     feed.replica.get_stable_length(),
                     delay_ms,
                     proven_length,
+                    &playback_start,
                 )
             };
             self.takeover.start_stream_if_due(now_us, connection, (feed.replica, feed.committed), get_visible_length);
@@ -396,6 +399,7 @@ impl Delivery {
                     || self.takeover.serves_clients(now_us, ClientKind::Spectator)
                     || connection.is_hedging(now_us, get_visible_length()));
             let visible_length = if is_streaming { get_visible_length() } else { 0 };
+            connection.set_playback_start(playback_start.get());
             heard_us = heard_us.max(connection.get_request_us(now_us).filter(|_| !feed.replica.is_leader()));
             let mut retry_us = None;
             if connection.has_work(visible_length) {

@@ -93,7 +93,14 @@ impl SnapshotCache {
         let (class, visible_length) = match connection.get_grant() {
             Grant::Spectator { delay_ms } => (
                 TrafficClass::Spectator,
-                spectators::get_visible_length(now_us, committed, replica.get_stable_length(), delay_ms, 0),
+                spectators::get_visible_length(
+                    now_us,
+                    committed,
+                    replica.get_stable_length(),
+                    delay_ms,
+                    0,
+                    &Default::default(),
+                ),
             ),
             _ => (
                 TrafficClass::CatchUp,

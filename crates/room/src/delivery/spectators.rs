@@ -4,11 +4,31 @@
 //! After the last frame, the time since then takes the place of new frames. A frame that was confirmed late is held back
 //! for the delay from its confirmation.
 
+use std::cell::Cell;
+
 use crate::ages::Milestone;
 use crate::committed::CommittedLog;
 
-/// A spectator that is further beyond a late frame's limit has had a replica that lacked the report. It must not stall.
+/// A spectator that is further beyond a late frame's limit has had a replica that disagrees with this one. It must
+/// neither stall nor skip ahead, so it continues at the tick rate.
 const MAX_LEAD_US: u64 = 100_000;
+
+/// The point from which a spectator continues at the tick rate.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct PlaybackStart {
+    frame_count: u32,
+    time_us: u64,
+}
+
+/// Returns the number of frames in the first `length` committed entries.
+fn count_frames(committed: &CommittedLog, length: u32) -> u32 {
+    let (mut low, mut high) = (0, committed.get_frame_count());
+    while low < high {
+        let middle = low + (high - low) / 2;
+        if committed.find_frame_length(middle) < length { low = middle + 1 } else { high = middle }
+    }
+    low
+}
 
 pub(super) fn get_visible_length(
     now_us: u64,
@@ -16,6 +36,7 @@ pub(super) fn get_visible_length(
     stable_length: u32,
     delay_ms: u32,
     proven_length: u32,
+    playback_start: &Cell<Option<PlaybackStart>>,
 ) -> u32 {
     let Some(history) = committed.get_history() else { return 0 };
     let length = committed.get_deliverable_length();
@@ -30,9 +51,24 @@ pub(super) fn get_visible_length(
     let withheld_count = history.get_settings().count_frames(delay_us).saturating_add(length - released_length + 1);
     let lead_count = history.get_settings().count_frames(MAX_LEAD_US) + 1;
     let allows_lead = !(history.has_all_frames() && committed.ages.late_frames.may_have_stale_dates(now_us));
-    let frame_count =
-        (committed.ages.late_frames.iter_frame_limits(now_us, u64::from(delay_ms) * 1000, history.get_settings()))
-            .filter(|limit| !allows_lead || proven_length <= committed.find_frame_length(limit + lead_count))
-            .fold(history.get_frame_count().saturating_sub(withheld_count), u32::min);
-    committed.find_frame_length(frame_count).min(released_length)
+    let (mut frame_count, mut has_lead) = (history.get_frame_count().saturating_sub(withheld_count), false);
+    for limit in
+        committed.ages.late_frames.iter_frame_limits(now_us, u64::from(delay_ms) * 1000, history.get_settings())
+    {
+        if allows_lead && proven_length > committed.find_frame_length(limit + lead_count) {
+            has_lead = true;
+        } else {
+            frame_count = frame_count.min(limit);
+        }
+    }
+    let get_limit = |start: PlaybackStart| {
+        start.frame_count + history.get_settings().count_frames(now_us.saturating_sub(start.time_us)) + 1
+    };
+    playback_start.set(has_lead.then(|| {
+        let current = PlaybackStart { frame_count: count_frames(committed, proven_length), time_us: now_us };
+        playback_start.get().filter(|start| current.frame_count <= get_limit(*start)).unwrap_or(current)
+    }));
+    committed
+        .find_frame_length(playback_start.get().map(get_limit).into_iter().fold(frame_count, u32::min))
+        .min(released_length)
 }
