@@ -207,10 +207,14 @@ impl ClusterIdentity {
     }
 
     /// Returns whether `other`, which is in no cluster, has an edited copy of the local seed list. One shared seed can be a
-    /// reused address, so it counts only if it is the whole local list, and `other` has the id and address of a member.
+    /// reused address, so it counts only if it is the whole local list or all that `other` can resolve of a longer one,
+    /// and `other` has the id and address of a member.
     pub fn may_adopt(&self, other: &Introduction, has_listed_address: bool) -> bool {
         let shared_count = self.iter_seed_hashes().filter(|hash| other.seed_hashes.contains(hash)).count();
-        shared_count >= 2 || shared_count == 1 && self.seed_addresses.len() == 1 && has_listed_address
+        // The hash of a partial list follows the two of its address.
+        let has_partial_list = other.seed_list_hashes.len() > 2;
+        shared_count >= 2
+            || shared_count == 1 && (self.seed_addresses.len() == 1 || has_partial_list) && has_listed_address
     }
 
     pub fn is_same_cluster(&self, other: &Introduction) -> bool {
@@ -218,7 +222,10 @@ impl ClusterIdentity {
         let is_local_server = get_server_address(&other.member) == get_server_address(&self.local);
         let is_own_id = |id: &u64| self.shared.cluster_id == Some(*id) || self.former_cluster_ids.contains(id);
         let has_same_id = other.identity.0.cluster_id.iter().chain(&other.former_cluster_ids).any(is_own_id);
-        let has_same_seeds = self.iter_seed_list_hashes().any(|hash| other_hashes.contains(&hash));
+        // A server that is in no cluster may omit the names that do not resolve.
+        let has_same_seeds = self.iter_seed_list_hashes().any(|hash| other_hashes.contains(&hash))
+            || other.identity.0.cluster_id.is_none()
+                && self.seed_list_hashes.iter().any(|hash| other_hashes.contains(hash));
         let is_returning_seed = self.seed_addresses.contains(&address)
             && other_hashes.iter().any(|hash| self.shared.self_seeded_hashes.contains(hash));
         let has_added_itself = other_hashes
@@ -365,6 +372,22 @@ mod tests {
             member.handle_gossip(0, create_seeded_identity(1, Some(20), &[1], &["removed"]).get_gossip(0));
             assert!(member.is_same_cluster(&wiped_seed.build_introduction(0)), "{seed_indices:?}");
         }
+    }
+
+    #[test]
+    fn the_replacement_of_the_only_seed_that_resolves_may_omit_the_other_names() {
+        let mut member = create_seeded_identity(2, None, &[1], &["removed"]);
+        member.handle_gossip(0, (create_identity(2, 20).shared, u64::MAX));
+        assert!(member.is_same_cluster(&create_seeded_identity(1, None, &[1], &[]).build_introduction(0)));
+    }
+
+    #[test]
+    fn a_wiped_seed_is_adopted_by_members_that_have_the_last_address_of_a_removed_name() {
+        let member = create_seeded_identity(3, Some(20), &[1, 2], &[]);
+        let [wiped_seed, foreign] =
+            [&["removed"][..], &[]].map(|names| create_seeded_identity(1, None, &[1], names).build_introduction(0));
+        assert!(member.may_adopt(&wiped_seed, true));
+        assert!(!member.may_adopt(&wiped_seed, false) && !member.may_adopt(&foreign, true));
     }
 
     #[test]
