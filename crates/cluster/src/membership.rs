@@ -316,7 +316,15 @@ impl Membership {
             self.supersede_identity(self.foca.identity().with_phase(Phase::HandedOver));
         }
         let record = Record::new(self.foca.identity().clone(), 0, State::Down);
+        // No other node may have pulled the handovers of `retire_node` yet.
+        let server_id = context.local.id.node_id.server_id;
+        let departures = Vec::from_iter(
+            self.departures
+                .iter_entries()
+                .filter(|(node_id, departure)| node_id.server_id == server_id && !departure.has_failed),
+        );
         for entry in self.view.get_entries().iter().filter(|entry| entry.state != NodeState::Down) {
+            send_departures(context, &entry.member, &departures);
             send_records(context, &entry.member, vec![record.clone()]);
         }
         log_error(self.foca.leave_cluster(&mut self.runtime));
@@ -405,9 +413,7 @@ impl Membership {
             self.sent_records_until_us.max(context.now_us) + records.len() as u64 * SENT_RECORD_COST_US;
         send_records(context, receiver, records);
         let entries = departure_hashes.map(|hashes| self.departures.list_differing_entries(hashes));
-        for page in entries.unwrap_or_default().chunks(departures::MAX_PAGE_LENGTH) {
-            context.send_message(receiver, Message::Membership(MembershipMessage::Departures(page.to_vec())));
-        }
+        send_departures(context, receiver, &entries.unwrap_or_default());
     }
 
     pub fn advance(&mut self, context: &mut Context) {
@@ -744,6 +750,12 @@ impl Membership {
             }
             self.is_view_stale = true;
         }
+    }
+}
+
+fn send_departures(context: &mut Context, receiver: &Member, entries: &[(NodeId, Departure)]) {
+    for page in entries.chunks(departures::MAX_PAGE_LENGTH) {
+        context.send_message(receiver, Message::Membership(MembershipMessage::Departures(page.to_vec())));
     }
 }
 

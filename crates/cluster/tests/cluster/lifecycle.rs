@@ -1,6 +1,6 @@
 //! Who is in the cluster, and why a node has left, through restarts, lost messages and old disks.
 
-use framelog_cluster::{ApiRequest, ApiResponse};
+use framelog_cluster::{ApiRequest, ApiResponse, Cluster, Host};
 use framelog_protocol::RoomId;
 
 use crate::handover::{NOT_FOUND, count_unavailable_answers, create_keyed_rooms};
@@ -291,5 +291,27 @@ fn a_node_starts_although_its_member_file_or_its_voter_file_is_unreadable() {
         assert_api_complete(&mut network, 0..3);
         assert_eq!(network.create_room(1, Some("key")).unwrap().room_id, room_id);
         assert!(framelog_fs::read_file(&network.nodes[1].disk, path.as_ref()).is_ok(), "{path} is not replaced");
+    }
+}
+
+#[test]
+fn a_replacement_with_fewer_threads_that_drains_at_once_hands_over_for_all_of_them() {
+    for seed in 0..8 {
+        let mut network = Network::new(seed).with_servers(3);
+        network.add_server(0, 8);
+        network.run_for_ms(5000);
+        (3..11).for_each(|index| network.stop_node(index));
+        network.run_for_ms(30_000);
+        network.config.thread_count = 4;
+        (3..7).for_each(|index| network.start_node_with_empty_disk(index));
+        let is_ready = |cluster: &mut Cluster, _, _: &mut dyn Host| cluster.is_ready() && !cluster.is_catching_up();
+        while !(3..7).all(|index| network.call_node(index, is_ready)) {
+            network.run_for_ms(10);
+        }
+        (3..7).for_each(|index| network.call_node(index, |cluster, _, _| cluster.begin_drain()));
+        network.run_for_ms(100);
+        exit_nodes(&mut network, &[3, 4, 5, 6]);
+        network.run_for_ms(15_000);
+        assert_api_complete(&mut network, 0..3);
     }
 }
