@@ -20,3 +20,5 @@ The check at the start counted the servers of the `members` file, drained or not
 
 **Cost.** After the loss of two of three servers, replacements with new ids create no rooms. Nor do two of three of which one was wiped without a drain. Both used to create rooms without a key for 30 minutes.
 In a cluster of over 31 servers, a minority with fewer than two voters creates none either.
+
+A model tester reported both refusals, and that `/readyz` succeeds meanwhile. They stay: the wiped server looks like one that has drained beside the absent voter and new servers, which then deny its rooms.

@@ -14,4 +14,10 @@ at that address belongs to it. If it was a reused address, a restarted member ma
 
 **Tests.** Three in `cluster_identity.rs`; the two for foreign servers fail without the fix. On real processes, a wiped seed rejoins beside a name that never resolves. The admission itself has not been shown there.
 
+**A regression.** A model tester replaced the only seed that resolved under a new id, and left the dead name out of its `seeds`. It stayed apart, and two more servers formed a second cluster with it.
+A member now also accepts a server that is in no cluster by the address alone. So while its own names are unresolved, it can admit such a foreign server, which looks the same.
+
+**An older split.** The same tester removed one of two seeds from DNS and wiped the other. The members kept the removed name's last address, so the lists differed. They now adopt a server with a partial list that has a member's id and address.
+Each of the two has a test in `cluster_identity.rs` that failed first, and the tester's scripts hold.
+
 **What remains.** A server with an empty disk joins the cluster of the only seed that it reaches, whether the others are down or unresolved. That is how a new server joins.
