@@ -64,6 +64,7 @@ None had a conflicting, altered or lost frame, or a broken invariant.
 | `7b24da7` | 36000000 | 10,000 | 17 | 8 |
 | `506e2db` | 60000000 | 25,000 | 23 | 16 |
 | `7f31ef3` | 62000000 | 6,000 | 9 | 5 |
+| `607d2a8` | 63000000 | 5,000 | 6 | 4 |
 
 A seed that passes at a later commit may only have another trace.
 
@@ -116,7 +117,7 @@ The join met a recovery's 21 s wait for players. The spectator's room ended duri
 
 ## Failures by cause
 
-These are all failures of the last two sweeps, and earlier ones from `49a22fb` (41…) and `e771e13` (42…), which were traced on builds of those commits or later ones.
+These are all failures of the last three sweeps, and earlier ones from `49a22fb` (41…) and `e771e13` (42…), which were traced on builds of those commits or later ones.
 The causes are read from traces. A directed test shows that its trigger suffices, and does not replay a seed.
 
 **The checker is stricter than the servers can be** in three ways. It was left as it is.
@@ -124,11 +125,13 @@ The causes are read from traces. A directed test shows that its trigger suffices
 | Message | Seeds | Cause |
 |---|---|---|
 | `late in a recovery's wait for players`, for at most 21.5 s | 41004564, 60001259, 60007733, 60016058, 60022365, 60024009, 62002162, 62002433, 62003146; probably 42002301 and 60023291 | The [documented wait](recovery-waits-for-connected-players.md). The checker dates the leases by the last commit, which the players may not have received. In 60007733 and 60016058 the room had just been abandoned. The last seven were classified by their message or state alone |
-| `stuck`, with two candidates and a request for witnesses | 62001499 | Two servers failed 24 ms after the players could first use a leader, after a pause of over 19 s. The conditions for progress need 2 s. 41001214 was alike, and showed [a bug](takeover-report-lost-behind-a-gap.md) |
+| `stuck`, with two candidates and a request for witnesses | 62001499, 63003683 | Two servers failed within about 50 ms after the players could first use a leader, after a pause of over 19 s. The conditions for progress need 2 s. 41001214 was alike, and showed [a bug](takeover-report-lost-behind-a-gap.md) |
 | A spectator's stall of up to 20 s beside one faulty server | 41001657, 41400897, 42009730, 60008363, 60020683, 62003163 | [The last acknowledgement reached no running replica](stalls-acknowledgement-reaches-no-replica.md). It stays a known issue, because a frame is promised once that is sent |
 
 Two more are documented waits for the [stable prefix](stable-prefix.md). In 41003283 a backfilled player joined 40 ms after a server's death, and was answered after 20 s.
 In 60001474 all players kept relaunching, and a change of leader restarted a move's 20 s, so a death 30 s after a full disk paused the room for 6.6 s.
+
+In 63001976 [a room that was never admitted blocks a drain](unadmitted-room-blocks-drain.md).
 
 **Stalls with a test that is expected to fail**
 
@@ -153,3 +156,4 @@ In 60001474 all players kept relaunching, and a change of leader restarted a mov
 | A distant spectator has two rebinds, or its follower is cut off: 335 and 301 ms. A directed cut reached 260 ms | 60003026, 42001089 |
 | An abandoned room's end reaches a spectator 500 ms after its last frame | 42000979 |
 | Not traced to a cause: 523 ms beside two faulty servers, and 954 ms after a recovery | 60021244, 62005871 |
+| Not traced: 302 to 478 ms in a partition or a scale-in | 63001607, 63002535, 63003725, 63004987 |
