@@ -13,4 +13,8 @@ of three zones, a remaining log reports any gap. Otherwise nothing can, and the 
 
 **Cost.** A reader that reads no page during two steps of that upgrade gets `has_gap` once, even if nothing has expired.
 
+**Two regressions.** A model tester of this fix got a false gap when servers joined in three zones at once, although every run of the cursor still ran. Seed 51000712 got one with no old release at all:
+a restarted server answered a first page that no node had replied to, so the cursor named runs and had no age. The gap now also needs a run of the cursor that has ended, and such a first page names none.
+`a_cursor_of_c8de75d_has_no_gap_after_servers_join_in_every_zone` and that seed failed before. With two zones, the upgrade of one still gives the needless gap, because that zone can have every original of a result.
+
 **Not covered,** by reading: all holders of a result leave, and no run starts. A cursor does not say which of its runs were current.

@@ -56,7 +56,9 @@ impl ResultPageBuilder {
         let cursor_ranges = BTreeMap::from_iter(cursor.iter().flat_map(|cursor| cursor.0.positions.iter_ranges()));
         // A result is an original in the logs of at least two failure domains.
         let new_runs = view.iter_alive().filter(|member| !cursor_ranges.contains_key(&member.id.into()));
+        let alive_run_ids = BTreeSet::from_iter(view.iter_alive().map(|member| RunId::from(member.id)));
         let has_undetectable_gap = cursor.as_ref().is_some_and(|cursor| cursor.0.unread_age.is_none())
+            && cursor_ranges.keys().any(|run_id| !alive_run_ids.contains(run_id))
             && !view.is_one_failure_domain(&Vec::from_iter(new_runs));
         Self {
             cursor_ranges,
@@ -147,7 +149,9 @@ impl PageBuilder for ResultPageBuilder {
         let (unread_age, may_have_gap) = evidence.update_unread_age(previous_age);
         let reader_age_ms = unread_age.as_ref().map_or(u64::MAX, UnreadAge::get_max_reader_age_ms);
         let has_missed_originals = self.min_gap_age_ms.is_some_and(|gap_age_ms| gap_age_ms <= reader_age_ms);
-        let ranges = self.sources.iter().map(|(run_id, source)| (*run_id, source.consumed));
+        // If no node has answered the first page, its cursor has no age, and must not look like one of `c8de75d`.
+        let is_unread = self.cursor_ranges.is_empty() && self.sources.values().all(|source| !source.has_answered);
+        let ranges = self.sources.iter().filter(|_| !is_unread).map(|(run_id, source)| (*run_id, source.consumed));
         let past_ranges = (self.cursor.iter().flat_map(|cursor| cursor.0.positions.iter_ranges()))
             .filter(|(run_id, _)| !self.sources.contains_key(run_id))
             .take(self.sources.len().max(MIN_PAST_RUN_COUNT));

@@ -289,6 +289,18 @@ fn a_cursor_of_c8de75d_has_a_gap_after_a_deploy_unless_it_is_read_in_each_step()
 }
 
 #[test]
+fn a_cursor_of_c8de75d_has_no_gap_after_servers_join_in_every_zone() {
+    let mut network = start_servers_with_short_retention(93, 3);
+    let mut reader = FeedReader::default();
+    reader.read_pages(&mut network, 0, 10);
+    reader.cursor = reader.cursor.as_ref().map(convert_to_c8de75d);
+    (0..3).for_each(|zone_index| network.add_server(zone_index, 1));
+    network.run_for_ms(5000);
+    reader.read_pages(&mut network, 0, 10);
+    assert!(!reader.has_had_gap);
+}
+
+#[test]
 fn a_gap_is_reported_after_a_full_restart_and_a_backward_clock_step() {
     for has_disks in [false, true] {
         let (mut network, mut reader) = (start_servers_with_short_retention(95, 3), FeedReader::default());

@@ -38,7 +38,7 @@ fn the_first_varied_seeds_pass_and_check_their_presses() {
 
 #[test]
 fn seeds_that_once_failed_pass() {
-    for seed in [10154, 4001702] {
+    for seed in [10154, 4001702, 51000712] {
         assert_eq!(run_seed(seed).failure, None, "seed {seed}");
     }
 }
