@@ -12,4 +12,4 @@ change the outcome. With an empty disk one objection still decides; only a serve
 **Cost.** With two old disks, which is outside the fault model, a lone honest objector no longer stops the room.
 
 **The script's replacement.** Both of its restarts leave a session absent, so its end now meets the [wait for absent players](recovery-short-logs-end-together.md) and gets 503, and its liar exits before the recovery decides.
-`recovery-invented-history-ends-match-2` starts both limits after that wait, and also fails if a room is counted as lost. It loses 17 of 24 rooms on `c8de75d`, and none now.
+`recovery-invented-history-ends-match-2` is the same script with 21 s added to the sleeps after both restarts, so that its limits start after that wait. It also fails if a room is counted as lost. It loses 17 of 24 rooms on `c8de75d`, and none now.
