@@ -37,6 +37,27 @@ The same with later fixes; again all six runs held every gate:
 
 The uplink is now 2.3% larger. Rooms per core were lower in each pair, by 1 to 6%.
 
+With still later fixes, c8de75d against 506e2db, every gate held. Rooms per core were 481 (465–485) and 414 (379–437); the worst run had a noisy host.
+The downlink was 2,557 and 2,734 bytes per player and second, the uplink 3,611 and 3,697, and the longest failover stall 233 and 223 ms.
+
+With the last fixes; all six runs were valid and held every gate, and no probe's frame froze:
+
+| | c8de75d | 6a9f2cf |
+|---|---|---|
+| Rooms per core | 493 (484–496) | 434 (428–434) |
+| Downlink bytes per player and second | 2,558 (2,556–2,559) | 2,733 (2,732–2,737) |
+| Uplink bytes per player and second | 3,609 (3,608–3,609) | 3,693 (3,693–3,695) |
+| Server memory, MiB | 137 (137–143) | 148 (144–149) |
+| Power loss: stall p99, ms | 76 (73–77) | 76 (74–235) |
+| Power loss: longest stall, ms | 220 (198–221) | 225 (199–235) |
+| Power loss: longest recovery, ms | 79 (78–82) | 80 (80–456) |
+| Pause: stall p99, ms | 76 (74–77) | 84 (82–84) |
+| Pause: longest stall, ms | 199 (197–219) | 198 (197–203) |
+| Catch-up p99 after the storm, ms | 203 (203–203) | 205 (204–210) |
+
+A core carries 12% fewer rooms, and the ranges do not overlap. Memory is 8% higher, and a pause stalls 8 ms longer at p99. No profile was taken, so it is not known which fixes cost the CPU time.
+The run with a stall p99 of 235 ms also had the recovery of 456 ms. Its cause was not examined; c8de75d had a p99 of 239 ms in the second table.
+
 ## Earlier, with fewer of the fixes
 
 **Method.** `framelog run` with the demo's scenario, changed to 6 s of warm-up, 15 s of measurement, matches of 22 s and the power loss at 9 s. Three servers and the load generator shared
