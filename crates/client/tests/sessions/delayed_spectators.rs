@@ -372,18 +372,26 @@ fn follower_that_has_lagged_does_not_stall_a_spectator_that_moves_to_it() {
     assert_even_playback(&world);
 }
 
-/// Returns the delay of the first frame after a pause that one follower has missed. `restore` gets that follower.
-fn measure_delay_after_missed_pause_ms(wait_ms: u64, restore: impl Fn(&mut World, usize)) -> u64 {
-    let (mut world, mut times_us) = (start_match(SETTINGS.with_tick_hz(10), 8000), Default::default());
+/// Returns a match with a delay of 8 s, `wait_ms` after a pause of 3 s that one follower has missed. Also returns that
+/// follower and the first frame after the pause.
+fn start_match_with_missed_pause(wait_ms: u64, times_us: &mut [Vec<u64>; 2]) -> (World, usize, usize) {
+    let mut world = start_match(SETTINGS.with_tick_hz(10), 8000);
     let lagging = (world.get_leader() + 1) % 3;
     world.has_peer_link[lagging] = false;
-    record_receipt_times(&mut world, 1000, &mut times_us);
+    record_receipt_times(&mut world, 1000, times_us);
     world.is_disk_stalled = [true; 3];
-    record_receipt_times(&mut world, 3000, &mut times_us);
+    record_receipt_times(&mut world, 3000, times_us);
     let first_frame = times_us[0].len();
     world.is_disk_stalled = [false; 3];
-    record_receipt_times(&mut world, wait_ms, &mut times_us);
+    record_receipt_times(&mut world, wait_ms, times_us);
     world.has_peer_link[lagging] = true;
+    (world, lagging, first_frame)
+}
+
+/// Returns the delay of the first frame after a pause that one follower has missed. `restore` gets that follower.
+fn measure_delay_after_missed_pause_ms(wait_ms: u64, restore: impl Fn(&mut World, usize)) -> u64 {
+    let mut times_us = Default::default();
+    let (mut world, lagging, first_frame) = start_match_with_missed_pause(wait_ms, &mut times_us);
     restore(&mut world, lagging);
     record_receipt_times(&mut world, 7000, &mut times_us);
     (times_us[1][first_frame] - times_us[0][first_frame]) / 1000
@@ -407,4 +415,36 @@ fn known_issue_burst_keeps_its_delay_if_all_nodes_restart_before_a_follower_has_
         })
     });
     assert!(delays_ms.iter().all(|delay_ms| *delay_ms >= 7800), "the delays are {delays_ms:?} ms");
+}
+
+/// The spectator gets the start of a burst early and then moves to another replica. A server of c8de75d releases every
+/// burst early, and signs no receipts.
+fn check_move_after_early_burst(has_receipts: bool) {
+    let mut times_us = Default::default();
+    let (mut world, lagging, first_frame) = start_match_with_missed_pause(2500, &mut times_us);
+    (0..3).for_each(|index| world.restart_node(index));
+    restrict_spectator(&mut world, lagging);
+    if !has_receipts {
+        world.players[2].edit_upstream =
+            Box::new(|message| (message.witness, message.receipt_tag) = Default::default());
+    }
+    record_receipt_times(&mut world, 3500, &mut times_us);
+    assert!(times_us[1].len() > first_frame, "the burst was not released early");
+    restrict_spectator(&mut world, (lagging + 1) % 3);
+    let move_us = world.now_us;
+    world.measure_for_ms(3000);
+    let stall_us = world.players[2].stats.first_receipt_us.unwrap() - move_us;
+    assert!(stall_us < MAX_GAP_US, "the spectator stalls for {stall_us} us");
+    assert_even_playback(&world);
+}
+
+#[test]
+fn spectator_that_got_a_burst_early_does_not_stall_at_another_replica() {
+    check_move_after_early_burst(true);
+}
+
+#[test]
+#[should_panic(expected = "the spectator stalls")]
+fn known_issue_spectator_that_got_a_burst_early_without_receipts_does_not_stall_at_another_replica() {
+    check_move_after_early_burst(false);
 }
