@@ -51,3 +51,30 @@ fn a_server_that_returns_after_a_failover_admits_rooms_up_to_the_limit_of_the_cl
 fn known_issue_one_of_two_servers_of_a_zone_that_returns_to_a_full_cluster_admits_no_room() {
     check_admission_after_failover(6, &[110], |index| index == 2);
 }
+
+/// Fills six servers with two threads of 10 rooms, and adds three of 100 rooms each, which raises the limit from 80 to 280.
+fn check_admission_after_scale_out(added_thread_count: u16) {
+    for seed in 0..3 {
+        let mut network = Network::new(seed);
+        network.config.room_capacity = 10;
+        (0..6).for_each(|index| network.add_server(index % 3, 2));
+        network.run_for_ms(5000);
+        network.create_rooms(0, 90, 50);
+        network.config.room_capacity = 100 / u32::from(added_thread_count);
+        (0..3).for_each(|zone_index| network.add_server(zone_index, added_thread_count));
+        network.run_for_ms(20_000);
+        let admitted_count = network.create_rooms(0, 60, 50);
+        assert!(admitted_count >= 55, "only {admitted_count} of 60 rooms are admitted with seed {seed}");
+    }
+}
+
+#[test]
+fn a_full_cluster_admits_rooms_after_servers_with_more_threads_have_joined() {
+    check_admission_after_scale_out(10);
+}
+
+#[test]
+#[should_panic(expected = "of 60 rooms are admitted")]
+fn known_issue_a_full_cluster_admits_rooms_after_servers_with_much_larger_threads_have_joined() {
+    check_admission_after_scale_out(1);
+}
