@@ -1,12 +1,14 @@
 //! Deploy steps whose next action depends on a server's readiness or exit, which a scenario file cannot express.
 
 mod clock_jumps;
+mod degraded_recoveries;
 mod former_members;
 mod lobbies;
 mod readiness;
 mod redirects;
 mod relays;
 mod storage;
+mod stuck_drains;
 mod zones;
 
 use std::sync::Arc;

@@ -19,7 +19,7 @@ impl Simulation {
         self.servers[server].threads[0].node.check_readiness().unwrap_err().to_string()
     }
 
-    fn cut_links(&mut self, server: usize, remote_servers: &[usize]) {
+    pub(super) fn cut_links(&mut self, server: usize, remote_servers: &[usize]) {
         let remotes = RemoteSet::Servers(remote_servers.to_vec());
         let (direction, effect) = (FaultDirection::Both, PacketEffect::Drop { probability: 1.0 });
         let impairments = Impairments(vec![Impairment::Network { remotes, direction, effect }]);

@@ -1,0 +1,88 @@
+//! Drains with a room that cannot move.
+
+use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, PacketEffect, RemoteSet, ServerAction};
+
+use super::readiness::start_long_matches;
+use super::{SECOND_US, SMALL_ROOM, start_cluster};
+use crate::simulation::Simulation;
+
+const DRAIN_TIMEOUT_US: u64 = 25 * SECOND_US;
+
+fn drop_inbound_packets(simulation: &mut Simulation, server: usize, remotes: RemoteSet) {
+    let (direction, effect) = (FaultDirection::Inbound, PacketEffect::Drop { probability: 1.0 });
+    let impairments = Impairments(vec![Impairment::Network { remotes, direction, effect }]);
+    simulation.execute_action(server, ServerAction::SetImpairments(impairments));
+}
+
+fn has_uncommitted_room(simulation: &Simulation, server: usize, is_leader: bool) -> bool {
+    let mut replicas = simulation.servers[server].threads[0].node.get_rooms().map(|(_, room)| room.get_replica());
+    replicas.any(|replica| replica.get_commit_length() == 0 && replica.is_leader() == is_leader)
+}
+
+/// Creates a room whose third voter has drained, and drops its follower's acknowledgement of entry 0. Then a new server
+/// starts, and the room's creator drains.
+fn check_drain_after_failed_creation(has_restart: bool) {
+    let mut simulation = start_cluster(3, 1, &format!("{SMALL_ROOM}, match_length_s = 4, start_at_warmup = true"));
+    simulation.run_for_s(2);
+    simulation.drain_server(2, 30);
+    // The simulator starts a server again after an exit that the scenario has not planned.
+    simulation.cut_links(2, &[0, 1, 3]);
+    assert!(simulation.poll_until(2, |simulation| !simulation.servers[2].threads.is_empty()));
+    simulation.kill_servers(&[2]);
+    let find_creator = |simulation: &Simulation| (0..2).find(|server| has_uncommitted_room(simulation, *server, true));
+    assert!(simulation.poll_until(10, |simulation| find_creator(simulation).is_some()));
+    let creator = find_creator(&simulation).unwrap();
+    drop_inbound_packets(&mut simulation, creator, RemoteSet::Servers(vec![1 - creator]));
+    simulation.run_until(simulation.now_us + 20_000);
+    assert!(has_uncommitted_room(&simulation, creator, true) && has_uncommitted_room(&simulation, 1 - creator, false));
+    if has_restart {
+        simulation.kill_servers(&[creator]);
+        simulation.start_server(creator, DiskState::Intact);
+    }
+    simulation.execute_action(creator, ServerAction::SetImpairments(Impairments::default()));
+    simulation.start_server(3, DiskState::Empty);
+    simulation.run_for_s(30);
+    assert!(simulation.servers[2].threads.is_empty());
+    simulation.execute_action(creator, ServerAction::Terminate);
+    if !simulation.poll_until(120, |simulation| simulation.servers[creator].threads.is_empty()) {
+        let error = simulation.servers[creator].threads[0].node.get_drain_interruption();
+        assert!(has_uncommitted_room(&simulation, creator, false), "{error:?}");
+        panic!("a room that was never admitted blocks the drain: {error:?}");
+    }
+}
+
+#[test]
+fn an_interrupted_creation_beside_a_removed_server_does_not_block_a_drain() {
+    check_drain_after_failed_creation(false);
+}
+
+#[test]
+#[should_panic(expected = "a room that was never admitted blocks the drain")]
+fn known_issue_a_creation_that_a_restart_interrupts_beside_a_removed_server_does_not_block_a_drain() {
+    check_drain_after_failed_creation(true);
+}
+
+/// Drains server 0, while the only player's packets to `blocked_servers` are dropped.
+fn assert_drain_ends_or_times_out(blocked_servers: &[usize]) {
+    let mut simulation = start_long_matches(3, 1);
+    for &server in blocked_servers {
+        drop_inbound_packets(&mut simulation, server, RemoteSet::Clients { fraction: 1.0, salt: 0 });
+    }
+    simulation.run_for_s(3);
+    simulation.execute_action(0, ServerAction::Terminate);
+    let has_ended = |simulation: &mut Simulation| {
+        simulation.servers[0].threads.iter().all(|thread| thread.node.find_drain_failure(DRAIN_TIMEOUT_US).is_some())
+    };
+    assert!(simulation.poll_until(70, has_ended), "the drain has neither completed nor timed out after 70 s");
+}
+
+#[test]
+fn a_drain_ends_if_the_players_reach_one_other_server() {
+    assert_drain_ends_or_times_out(&[1]);
+}
+
+#[test]
+#[should_panic(expected = "the drain has neither completed nor timed out")]
+fn known_issue_the_drain_of_the_only_server_that_players_reach_ends_or_times_out() {
+    assert_drain_ends_or_times_out(&[1, 2]);
+}
