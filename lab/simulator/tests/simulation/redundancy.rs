@@ -357,7 +357,8 @@ fn a_returning_player_completes_a_move_after_a_second_death() {
     assert!(get_metric(&outcome, "confirmed_frames") >= ROOM_COUNT as f64 * 16.5 * 20.0, "{}", outcome.report);
 }
 
-fn assert_returning_player_completes_move(disk: &str) {
+/// A move waits for two offline players, of whom one returns after a second server has restarted with `disk`.
+fn create_interrupted_move_scenario(disk: &str) -> Scenario {
     let faults_and_events = format!(
         "{{ at_s = 2, kind = 'power_loss', target = 'zone:2', expect = 'failover' }},
         {{ at_s = 8, kind = 'power_loss', target = 'zone:1', expect = 'pause', restart_after_s = 1, disk = '{disk}' }}]
@@ -366,7 +367,11 @@ fn assert_returning_player_completes_move(disk: &str) {
     );
     let mut scenario = create_scenario(4, 20, &faults_and_events);
     (scenario.room_classes[0].players, scenario.room_classes[0].tick_hz) = (2.0.into(), 20.0.into());
-    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    scenario
+}
+
+fn assert_returning_player_completes_move(disk: &str) {
+    let outcome = run_scenario(&create_interrupted_move_scenario(disk), &RunOptions::default(), |_, _| {}).unwrap();
     assert!(get_metric(&outcome, "confirmed_frames") >= ROOM_COUNT as f64 * 16.5 * 20.0, "rooms stay paused");
 }
 
@@ -379,6 +384,23 @@ fn a_returning_player_completes_a_move_after_a_restart_without_its_roommate() {
 #[should_panic(expected = "rooms stay paused")]
 fn known_issue_a_returning_player_completes_a_move_after_a_wipe_without_its_roommate() {
     assert_returning_player_completes_move("empty");
+}
+
+#[test]
+#[should_panic(expected = "a room stays paused")]
+fn known_issue_a_returning_player_on_a_lossy_link_completes_a_move_after_a_restart_without_its_roommate() {
+    let mut scenario = create_interrupted_move_scenario("intact");
+    scenario.size.single_machine.rooms = 40;
+    let profile = "base_rtt_ms = 20
+        gilbert_elliott = { mean_good_ms = 1000, mean_bad_ms = 1000, loss_good = 0.1, loss_bad = 0.1 }";
+    scenario.profiles.insert("probe".into(), toml::from_str(profile).unwrap());
+    // About one seed in six has such a room.
+    for seed in 0..48 {
+        let outcome = run_scenario(&Scenario { seed, ..scenario.clone() }, &RunOptions::default(), |_, _| {}).unwrap();
+        let is_any_paused = outcome.servers.0.iter().any(|server| server.paused_room_count > 0);
+        assert!(!is_any_paused, "a room stays paused with seed {seed}: {}", outcome.servers);
+        assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    }
 }
 
 fn assert_rooms_survive_outage_and_wipe(departure_s: u32) {
