@@ -32,7 +32,7 @@ My first two versions missed that it never lacks a majority itself, and that a r
 ## What stays open
 
 Servers that join the minority until it is the larger side end its refusal, as they must if an operator replaces a destroyed majority under new ids. If the partition then lasts 5 h 25 min, both sides go on.
-Refusing until the lost ids run again would close it, but would stop a healthy cluster for good after two of three servers were replaced. The test is `known_issue_a_minority_that_outgrows_the_majority_makes_no_second_room`.
+Refusing until the lost ids run again would close it, but would stop a healthy cluster for good after two of three servers were replaced. The test, `a_minority_that_outgrows_the_majority_makes_no_second_room`, passes with agreed voters.
 
 ## What a tester of the fix found
 
@@ -52,7 +52,7 @@ A server that started just as two of four were cut off made the other two a majo
 They now discard their confirmations (`no_server_that_starts_as_a_partition_begins_lets_both_sides_bind_a_key`, which failed first).
 
 The tester also showed a cost of the first fix. A zone that fails while another has drained can be the majority of the remaining two, so new keys wait for it.
-`a_zone_that_is_cut_off_while_another_has_drained_hides_no_key` shows that it does bind keys alone, so that wait stays.
+A test showed that it did bind keys alone, so that wait stayed. With agreed voters the other two zones go on (`a_zone_that_is_cut_off_while_another_has_drained_stops_no_key`).
 
 The 30 minutes ran from the oldest failure. So 30 minutes after three of seven servers had died, one drain stopped all creation at once. A server that left in the last 30 minutes now counts as running for that purpose
-(`the_30_minutes_of_a_minority_begin_with_the_departure_that_made_it_one`, which failed first). If it stays away, creation still stops: servers that drain may start again on the other side.
+(a test failed first). If it stayed away, creation still stopped, because servers that drain may start again on the other side. With agreed voters it goes on (`a_departure_long_after_a_mass_failure_makes_no_minority`).

@@ -43,16 +43,16 @@ and all keys once the others have restarted. A creation waits for its third owne
 
 Every room from before the partition has expired by then, so a hidden room was minted behind it. A room id now has 16 bits of its first leader's hash, and is never denied while that node and a second
 server are recorded as failed. The other 32 bits are a counter with a random start, because 32 random bits would collide too often on a few servers. **Cost:** those servers' expired rooms give 503 until their ids run again.
-The test is `a_room_behind_a_partition_of_six_hours_is_not_denied`.
+The test is `a_room_behind_a_partition_of_seven_hours_is_not_denied`.
 
 ## 503 for a key with two rooms, after a power loss
 
 Only the owners' memory said which room had won. An owner that hears of two rooms now stores the winner's id in its `members` file. It stores no binding, which an old disk could bring back after the key's reuse.
-The test is `a_key_with_two_rooms_finds_the_winner_after_a_power_loss`.
+The test is `a_key_finds_the_winner_if_its_second_room_commits_just_before_a_power_loss`.
 
 ## What stays open
 
-Each has a test in `lost_keys.rs` that is expected to fail.
+Each had a test that was expected to fail. What [remains of the second](api-rival-room-blocks-key.md) has `known_issue_a_key_gets_a_room_after_a_power_loss_between_its_second_room_and_its_tokens`.
 
 | Case | Why |
 |---|---|

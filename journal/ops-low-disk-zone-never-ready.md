@@ -9,5 +9,5 @@ that wiped that zone next lost them, which is worse than a deploy that stops.
 
 **Now.** The server waits, `/readyz` names the room and the disk space, and it is ready as soon as space is free. Other servers of its zone can take the rooms in its place.
 
-**Test.** `a_zone_with_a_low_disk_is_ready_only_once_it_has_space_for_the_rooms_that_lack_it`. It replaces `the_only_server_of_a_zone_becomes_ready_with_a_low_disk`,
+**Test.** `a_zone_with_a_low_disk_is_ready_only_once_it_has_space_for_the_rooms_that_lack_it`. It replaces the test of the undone fix,
 which asserted the unsafe answer.

@@ -25,7 +25,7 @@ exposes rooms to it. Five voters during an outage would cover both, and were not
 - The special timeout of 12 s for many silent peers is gone. It existed to avoid doubling up.
 
 **A second attempt at the regression failed.** With a wait of 3 s, the test of a death 15 s after a zone's loss passes, and
-`a_short_zone_outage_puts_no_two_replicas_in_one_zone` loses 6 of 22 matches. No wait passes both, because the two runs are alike until the second
+the test that is now `a_wipe_of_one_zone_after_a_short_outage_of_another_loses_no_match` loses 6 of 22 matches. No wait passes both, because the two runs are alike until the second
 fault. To survive any one death then, a room needs three voters in the two remaining zones, so one zone has two. To survive the wipe of either zone,
 neither may have two. A learner does not help: the one voter that is left cannot know that the other two are not running behind a partition.
 
