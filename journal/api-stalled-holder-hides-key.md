@@ -26,9 +26,24 @@ A holder now also records the rooms whose other replicas are down, and none of t
 
 Before that second fix, 5 of 2,000 seeds of `random_sides.rs` made a second room. Four of them also do at 506e2db. Seeds shift with each change of the messages.
 
-| Seed | Cause, by its events |
-|---|---|
-| 1971 | Probably the paused room |
-| 1145, 1742 | Three servers with empty disks know only each other, which is outside the guarantees |
-| 474 | Both voters of an earlier list are cut off, and the one that changed it is wiped. That is outside them too |
-| 1215 | Probably the model, in which a drain does not move a room's replica |
+A model developer ran seeds 0 to 1999 again after it, at `6a9f2cf`, and four failed. Any message changes a seed's later events, so one that passes proves nothing about its earlier trace.
+
+| Seed | Now | Cause |
+|---|---|---|
+| 1971 | Passes | Probably the paused room, by its events |
+| 474 | Passes | By its events, both voters of an earlier list were cut off, and the one that changed it was wiped. That is outside the guarantees |
+| 1145 | Fails | The second room is on a wiped server and two new ones, which know only each other. That is outside the guarantees |
+| 1742 | Fails | The same with a wiped server and three new ones |
+| 1215 | Fails | The test. It announces a complete drain after 50 ms, before the directory is handed over and with a room's replica still there. A server announces such an exit as incomplete |
+| 1536 | Fails, for the first time | The test. Its rooms get no new copy in the 64 s after a wipe, and do not move in a drain, so the first room had one copy left |
+
+The last two were replayed as directed cases with 48 keys and 20 seeds each, in the cluster harness and not on real processes:
+
+| Runs with a second room | As in the test | The drain awaits the directory | The drain moves its replicas | The exit is announced as incomplete | The wiped server has its copies again |
+|---|---|---|---|---|---|
+| The events of 1215 | 20 | 0 | 0 | 0 | It has no wipe |
+| The events of 1536 | 20 | 20 | 0 | 0 | 0 |
+
+A real drain awaits the directory and moves its replicas, or is announced as incomplete. The test was left as it is, and so is stricter than the servers.
+
+**A wrong start.** I first changed the drain within the failing seeds. They passed, but the network draws from the same generator, so they had other events.

@@ -145,7 +145,9 @@ In 63001976 [a room that was never admitted blocks a drain](unadmitted-room-bloc
 | [Links flap near the tick rate](stalls-links-flap-at-the-tick-rate.md) | 60002335; probably 41002055 |
 | A server cannot send to distant clients | 60022566 |
 
-**Stalls without a test**
+**Stalls without a directed test**
+
+`known_issue_seeds_with_stalls_of_other_causes_pass` replays ten of these seeds, until one fails.
 
 | Case | Seeds |
 |---|---|
