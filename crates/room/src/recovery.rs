@@ -29,9 +29,6 @@ use crate::stable_prefix::{SessionReport, get_visible_length, is_report_optional
 const HISTORY_CHECK_TIMEOUT_US: u64 = 750_000;
 /// The same while no client has connected. The room may have moved away, in which case its members report that.
 const UNCONTACTED_HISTORY_CHECK_TIMEOUT_US: u64 = 1_500_000;
-/// Once checks have lasted longer than their wait, each further one is shorter by this fraction of the excess. A server
-/// that keeps crashing would otherwise interrupt all of them.
-const EXCESS_DURATION_DIVISOR: u64 = 8;
 /// After an isolation, a check waits as long again for word from the room's members, but at most this long.
 const MAX_REJOIN_DELAY_US: u64 = 3_000_000;
 /// How long returning players have to acknowledge a move before they are asked to testify, and so to discard its entry.
@@ -84,11 +81,6 @@ fn has_running_voter(replica: &Replica, host: &impl Host) -> bool {
 #[inline]
 fn is_move_deliverable(replica: &Replica) -> bool {
     replica.get_awaited_receipt().is_some_and(|length| length <= replica.get_commit_length())
-}
-
-/// Returns how long a recovery waits for an absent player.
-fn get_seat_timeout_us(committed: &History) -> u64 {
-    u64::from(committed.get_settings().reconnect_window_ms.min(RECONNECT_WINDOW_MS)) * 1000 + HISTORY_CHECK_TIMEOUT_US
 }
 
 /// Returns whether `seats` can have a player in some continuation of the `committed` history.
@@ -164,8 +156,6 @@ pub(crate) struct Recovery {
     promise_times: PromiseTimes,
     /// The same for history checks alone. Only those ask the players at every replica.
     check_times: PromiseTimes,
-    /// For how long those have run in this pause.
-    check_duration_us: u64,
     /// The epoch of the latest request, and for how long every other leader had been ruled out at its latest step.
     promise_age: Option<(u64, u64)>,
     /// The same age on the local clock, and its timer on the supporters' clocks.
@@ -367,10 +357,6 @@ impl Recovery {
                 // All three disks may be old, and a session that they do not name may still be connecting.
                 false => deadline_us.min(start_us + HISTORY_CHECK_TIMEOUT_US),
             };
-            let wait_us =
-                if self.is_seat_awaited { get_seat_timeout_us(history) } else { UNCONTACTED_HISTORY_CHECK_TIMEOUT_US };
-            let deadline_us =
-                deadline_us.saturating_sub(self.check_duration_us.saturating_sub(wait_us) / EXCESS_DURATION_DIVISOR);
             let needs_cluster = verdicts.contains(&Verdict::Silent)
                 || !(is_end_final || self.has_reports_of_all_holders(epoch, history));
             let cluster_deadline_us = if needs_cluster { self.update_cluster_deadline(now_us, host) } else { 0 };
@@ -454,15 +440,15 @@ impl Recovery {
             *peer_timer = PeerTimer::default();
         }
         self.promise_age = Some((epoch, age_us.min(peer_timer.measure_limit_us(replica.get_supporters(), host))));
-        let timeout_us = get_seat_timeout_us(committed);
+        let window_us = u64::from(committed.get_settings().reconnect_window_ms.min(RECONNECT_WINDOW_MS)) * 1000;
+        let timeout_us = window_us + HISTORY_CHECK_TIMEOUT_US;
         if replica.get_history_check().is_none() {
             return promise_us + timeout_us;
         }
         // A peer of an earlier release reports no duration.
         let own_duration_us = now_us - self.check_times.record_request(now_us, &voter_ids, node_count);
         let shared_duration_us = self.check_notices.get_shared_duration_us(&voter_ids, node_count);
-        self.check_duration_us = own_duration_us.max(shared_duration_us);
-        now_us + timeout_us.saturating_sub(self.check_duration_us)
+        now_us + timeout_us.saturating_sub(own_duration_us.max(shared_duration_us))
     }
 
     /// Returns when the other servers have had time to report that the room has moved to them since these disks were copied.
