@@ -22,3 +22,8 @@ A player who is asked to testify discards the move's entry, so a replica that ca
 `deep_move_without_player` (55.9 million states), `deep_move_with_old_disk` (16.7) and `deep_move_with_two_restarts` (17.9) found no violation.
 
 **Cost.** A recovery by witnesses during such a move takes up to 1.75 s longer.
+
+**A regression.** While the request was held back, each step restarted the 750 ms for reports. With no player to hear, that had no end, so a room whose match had ended during the move never recovered from two servers.
+A model reviewer found it by reading, and a model tester on real processes, where 4 of 12 results gave 503 until the test ended. The timeout now restarts only in the 1 s after the first player is heard. That also covers
+a match that has not ended and needs no witness, which an exemption for ended matches would have missed. `an_ended_room_without_players_recovers_from_two_servers_during_a_move` has the case: before, no room recovered by witnesses, and now one does.
+Two other rooms of that run recover by all replicas only at its end, as they did before this correction. That is undiagnosed.

@@ -313,11 +313,14 @@ impl Recovery {
                 &first_history
             }
         };
-        let deadline_us = self.update_silence_deadline(now_us, epoch, replica);
-        if self.get_player_request(now_us, replica).is_none() {
-            // A session that the log does not name has the whole timeout from when it is asked.
+        let deadline_us = if self.move_contact_us.is_some() && self.get_player_request(now_us, replica).is_none() {
+            // A session that the log does not name has the whole timeout from when it is asked. Before the first contact
+            // the timeout must run, because there may be no player.
             self.silence_deadline = None;
-        }
+            now_us + HISTORY_CHECK_TIMEOUT_US
+        } else {
+            self.update_silence_deadline(now_us, epoch, replica)
+        };
         let seat_deadline_us = self.update_seat_deadline(now_us, epoch, replica, history, host).max(deadline_us);
         // Another recovery may have discarded an end that is not stable, and the third node would be the one to know.
         let is_end_final = history.has_ended()

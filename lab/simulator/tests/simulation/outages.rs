@@ -3,7 +3,7 @@
 use framelog_scenario::Scenario;
 use framelog_simulator::{RunOptions, run_scenario};
 
-use crate::assert_metric_at_most;
+use crate::{assert_metric_at_most, create_scenario};
 
 #[test]
 fn mass_disconnect_of_links_with_earlier_spikes_delays_roommates_by_at_most_one_tick() {
@@ -37,4 +37,17 @@ fn known_issue_mass_disconnect_in_a_small_cluster_delays_roommates_by_at_most_on
     let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
     assert!(outcome.report.passed, "{}", outcome.report);
     assert_metric_at_most(&outcome, "roommate_p99_increase_ms", 17.0);
+}
+
+#[test]
+fn an_ended_room_without_players_recovers_from_two_servers_during_a_move() {
+    let faults_and_events = "{ at_s = 2, kind = 'power_loss', target = 'zone:2', expect = 'failover' },
+        { at_s = 12, kind = 'power_loss', target = 'zone:1', expect = 'pause', restart_after_s = 1 }]
+        client_events = [{ at_s = 1, kind = 'outage', select = 'seats:0', absence_s = 1000 }";
+    let mut scenario = create_scenario(4, 45, faults_and_events);
+    let class = &mut scenario.room_classes[0];
+    (class.players, class.tick_hz, class.match_length_s) = (1.0.into(), 20.0.into(), 11.0.into());
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert!(outcome.report.passed, "{}", outcome.report);
+    assert!(outcome.coverage.get_count("room.recoveries_by_witnesses") > 0, "no room has recovered");
 }
