@@ -9,10 +9,10 @@ use framelog_protocol::{Creation, Member, MemberId, NodeId, RoomId, ServerAddres
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use crate::LocalRoom;
 use crate::owner_scan::OwnerScan;
 use crate::publisher::{Publication, RecordId};
 use crate::view::{Shard, View};
-use crate::{LocalRoom, NodeState};
 
 pub(crate) const MAX_HOLDER_COUNT: usize = 6;
 /// How long the publication of a live room and its key binding last. Holders renew them at half this time.
@@ -128,8 +128,7 @@ struct Holder {
 
 impl Holder {
     fn is_running(&self, view: &View) -> bool {
-        let entry = view.get_entry(self.member_id.node_id);
-        entry.is_some_and(|entry| entry.member.id == self.member_id && entry.state != NodeState::Down)
+        view.is_running(self.member_id)
     }
 }
 

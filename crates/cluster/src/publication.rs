@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use framelog_protocol::{Member, RoomId};
 
+use crate::Host;
 use crate::completeness::{CompletenessMessage, MAX_PENDING_SHARD_COUNT};
 use crate::directory::{KeyBinding, PUBLICATION_LIFETIME_S, StalledRooms, has_key};
 use crate::failure_reports::{FailureKnowledge, MAX_FAILED_NODE_COUNT};
@@ -13,7 +14,6 @@ use crate::message::{Context, Message};
 use crate::publisher::{Publication, PublicationMessage, RecordId};
 use crate::state::State;
 use crate::view::{Shard, hash_members};
-use crate::{Host, NodeState};
 
 /// Finding a record's owners takes one hash for each node. This many are about 0.5 ms of work.
 const OWNER_HASHES_PER_TICK: usize = 1 << 15;
@@ -148,7 +148,7 @@ impl State {
     }
 
     /// Has the owners store the keys of the rooms that have had no leader since the start, or whose other replicas are
-    /// down. The wait for those ends, so the local node's failure would count as the only one.
+    /// down or have restarted. The wait for those ends, so the local node's failure would count as the only one.
     pub fn publish_unrecovered_rooms(&mut self, host: &dyn Host) {
         let view = self.membership.get_view();
         let is_due = self.now_us >= self.next_recovery_check_us;
@@ -163,8 +163,8 @@ impl State {
         }
         let mut rooms = host.list_stalled_rooms();
         rooms.retain(|(room_id, _)| !self.completeness.has_caught_up(Shard::from_room_id(*room_id)));
-        let is_running =
-            |member: &&Member| view.get_entry(member.id.node_id).is_some_and(|entry| entry.state != NodeState::Down);
+        // A later run of a member's node may have an empty disk.
+        let is_running = |member: &&Member| view.is_running(member.id);
         rooms.extend(self.local_rooms.iter_live_rooms(..).filter_map(|room_id| {
             let room = host.get_room(room_id).filter(|room| room.replicas.iter().filter(is_running).count() < 2)?;
             Some((room_id, room.history.get_creation().idempotency_hash))

@@ -345,6 +345,12 @@ impl View {
         &self.entries
     }
 
+    /// Returns whether the run `member_id` is its node's latest, and is not down.
+    pub fn is_running(&self, member_id: MemberId) -> bool {
+        let entry = self.get_entry(member_id.node_id);
+        entry.is_some_and(|entry| entry.member.id == member_id && entry.state != NodeState::Down)
+    }
+
     pub fn get_entry(&self, node_id: NodeId) -> Option<&ViewEntry> {
         Some(&self.entries[self.find_entry_index(node_id)?])
     }

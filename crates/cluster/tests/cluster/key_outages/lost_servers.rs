@@ -260,13 +260,15 @@ fn hundreds_of_rooms_that_have_recovered_late_leave_the_listing_within_10_s_of_t
     assert_eq!((page.rooms.len(), page.is_complete), (0, true));
 }
 
-#[test]
-fn a_paused_room_keeps_its_key_if_its_last_server_does_not_return_from_a_power_loss() {
-    let execution = &mut Execution::new(Network::new(0).with_servers(7), String::new());
+/// Two of a room's servers crash, and the one at `wiped_index` in its members restarts with an empty disk.
+fn check_power_loss_with_paused_room(seed: u64, wiped_index: Option<usize>) {
+    let description = format!("seed {seed}, wiped_index {wiped_index:?}");
+    let execution = &mut Execution::new(Network::new(seed).with_servers(7), description);
     execution.skip_seconds(20);
     assert_eq!(execution.request_keys(&[0], 1).len(), 1);
     let holders = execution.network.world.rooms[&execution.room_ids[&0]].members.map(|member| get_node_index(&member));
     holders[..2].iter().for_each(|index| execution.network.stop_node(*index));
+    wiped_index.into_iter().for_each(|index| execution.network.start_node_with_empty_disk(holders[index]));
     execution.network.run_for_ms(90_000);
     execution.network.stop_node(holders[2]);
     let [others, _] = execution.list_sides();
@@ -276,4 +278,45 @@ fn a_paused_room_keeps_its_key_if_its_last_server_does_not_return_from_a_power_l
     holders.into_iter().for_each(|index| execution.network.restore_node(index));
     execution.network.run_for_ms(20_000);
     assert_eq!(execution.request_keys(&others, 1).len(), 1);
+}
+
+#[test]
+fn a_paused_room_keeps_its_key_if_its_last_server_does_not_return_from_a_power_loss() {
+    check_power_loss_with_paused_room(0, None);
+}
+
+#[test]
+fn a_paused_room_keeps_its_key_in_a_power_loss_if_one_of_its_servers_runs_with_an_empty_disk() {
+    for seed in 0..3 {
+        (0..2).for_each(|wiped_index| check_power_loss_with_paused_room(seed, Some(wiped_index)));
+    }
+}
+
+#[test]
+#[should_panic(expected = "an expired room is listed after the return")]
+fn known_issue_a_returning_server_does_not_list_an_expired_room_that_was_once_paused() {
+    let count_running_rooms = |network: &mut Network, index| {
+        let request = ApiRequest::ListRooms { previous_room_id: None, phase: Some(RoomPhase::Running), limit: 1000 };
+        let ApiResponse::Rooms(page) = network.call_api(index, request) else { panic!("expected a page") };
+        page.rooms.len()
+    };
+    let mut network = Network::new(0);
+    network.config.replay_retention_s = 60;
+    let network = &mut network.with_servers(6);
+    let room_id = network.create_room(0, Some("key")).unwrap().room_id;
+    network.run_for_ms(2000);
+    let holders = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
+    holders[..2].iter().for_each(|index| network.stop_node(*index));
+    network.run_for_ms(15_000);
+    holders[..2].iter().for_each(|index| network.restore_node(*index));
+    // The model ends a room only on the runs that it names.
+    network.world.rooms.get_mut(&room_id).unwrap().members = holders.map(|index| network.nodes[index].member);
+    network.run_for_ms(30_000);
+    drain_nodes(network, &holders[2..]);
+    network.world.uncommitted_rooms.insert(room_id);
+    network.run_for_ms(90_000);
+    assert_eq!(count_running_rooms(network, holders[0]), 0, "the room is listed before the return");
+    network.start_node(holders[2]);
+    network.run_for_ms(30_000);
+    assert_eq!(count_running_rooms(network, holders[0]), 0, "an expired room is listed after the return");
 }
