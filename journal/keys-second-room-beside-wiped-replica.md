@@ -9,7 +9,7 @@ On six or seven real servers, 3 to 8 of 100 keys then made a second room, in 5 o
 
 **Fix.** A replica counts only if its boot id is that of the node's current run. The directory already tested holders that way, and both now use `View::is_running`.
 
-**Test.** `a_paused_room_keeps_its_key_in_a_power_loss_if_one_of_its_servers_runs_with_an_empty_disk` failed before.
+**Test.** `a_paused_room_keeps_its_key_in_a_power_loss_if_one_of_its_servers_runs_with_an_empty_disk` failed before. With the fix, two runs on seven real servers made no second room.
 
 **Cost.** A boot id does not tell an empty disk from an intact one. While a server is missing, a room is therefore also recorded if it still names the earlier run of a server that has kept its disk.
 Such a record can [list an expired room](keys-expired-rooms-listed-after-return.md).
