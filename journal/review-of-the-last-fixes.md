@@ -1,4 +1,4 @@
-# A review of the checks and promises that changed from 506e2db to 737a6ce
+# A review of the checks and promises that changed from 506e2db to deb259a
 
 A model reviewer who wrote none of the fixes read every changed or removed line of a test, a checker and `docs/guarantees.md`. No `#[ignore]` was added, and no limit, seed or checker exemption was relaxed.
 The fixes were not reverted to see their tests fail.
@@ -24,12 +24,13 @@ The fixes were not reverted to see their tests fail.
 | The refusal at 21 s has no exception for browsers; the rows on memory snapshots, former members and drained servers are narrower | Stricter |
 | Every creation gives 503 "at once if only one voter is left with its disk" | **Weaker.** It is the price of [closing a wrong 404](fleet-minority-rooms-denied.md). One server down and one wiped now stop creation without a key |
 | With two damaged disks that have also lost a recovery, a client "can still pause the match" | **A wider exclusion,** from [the fix for memory snapshots](memory-snapshot-after-a-recovery.md). It adds a pause, and no changed frame |
+| "Three or more" servers with empty disks that know only each other, in place of three | **A wider exclusion,** written after [a sweep](api-stalled-holder-hides-key.md) had a second room on four. The proof is the same: they look like a new cluster |
 | A session that the logs do not name makes a recovery wait for the cluster | Less progress, for [a closed fork](former-members-trust-relaunched-apps.md) |
 | A relaunch shortly before a pause blocks a recovery from two servers | Weaker in words. The behaviour is older, and is a known issue |
 
 ## Known issues
 
-All 56 tests named `known_issue_*` were run, and each failed with its expected message. Each file that has one is linked from the README, and each linked test file has one. Five lines have no test, and say so.
+All 56 tests named `known_issue_*` were run, and each failed with its expected message. Each file that has one is linked from the README, and each linked test file has one. Six lines have no test, and say so.
 
 - The tests for the early readiness beside `c8de75d` and for a spectator that leaves it imitate that release, and do not run it.
 - `known_issue_seeds_with_stalls_of_other_causes_pass` shows only that one of ten seeds stalls. Any change of a trace can alter its cause.
