@@ -7,6 +7,7 @@ mod lobbies;
 mod readiness;
 mod redirects;
 mod relays;
+mod rival_coordinators;
 mod storage;
 mod stuck_drains;
 mod zones;
