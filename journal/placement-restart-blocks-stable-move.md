@@ -26,7 +26,7 @@ A player who is asked to testify discards the move's entry, so a replica that ca
 **A regression.** While the request was held back, each step restarted the 750 ms for reports. With no player to hear, that had no end, so a room whose match had ended during the move never recovered from two servers.
 A model reviewer found it by reading, and a model tester on real processes, where 4 of 12 results gave 503 until the test ended. The timeout now restarts only in the 1 s after the first player is heard. That also covers
 a match that has not ended and needs no witness, which an exemption for ended matches would have missed. `an_ended_room_without_players_recovers_from_two_servers_during_a_move` has the case: before, no room recovered by witnesses, and now one does.
-Two other rooms of that run recover by all replicas only at its end, as they did before this correction. That is undiagnosed.
+Two other rooms of that run recover by all replicas only at its end, as they did before this correction.
 
 **Still open.** On real processes and a saturated machine, one run of that case had all 12 results after 25 s. In another, two took 41 s and two had none after 56 s.
-`506e2db`, which lacks the regression, also had two without a result after 95 s in one run. So there is a second, older cause, which is undiagnosed and has no test.
+`506e2db`, which lacks the regression, also had two without a result after 95 s in one run. The simulator shows [a second, older cause](recovery-rival-coordinators-delay-result.md) of such delays.
