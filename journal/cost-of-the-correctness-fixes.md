@@ -1,6 +1,6 @@
 # What the fixes since c8de75d cost
 
-Each bug's file has its own cost in availability. This one has the cost of all of them in speed, measured on real processes.
+Each bug's file has its own cost. This one has the cost of all of them in speed, measured on real processes, and the largest [costs in availability](#availability).
 
 ## At 500 rooms a server
 
@@ -58,6 +58,12 @@ With the last fixes; all six runs were valid and held every gate, and no probe's
 A core carries 12% fewer rooms, and the ranges do not overlap. Memory is 8% higher, and a pause stalls 8 ms longer at p99. No profile was taken, so it is not known which fixes cost the CPU time.
 The run with a stall p99 of 235 ms also had the recovery of 456 ms. Its cause was not examined; c8de75d had a p99 of 239 ms in the second table.
 
+## Without faults
+
+[Performance](../docs/internals/performance.md#rooms-per-core) has `bench/run` on both commits, three runs each. With the defaults, rooms per core fell from 588 (582–629) to 566 (566–575),
+while ENet's fell from 619 to 592 in the same runs. User time for a room-frame rose from 8.2 to 9.3 µs, and its bytes to players from 98 to 108. Of framelog's 27 runs, 18 were valid, against 21 at c8de75d.
+Why the loss is larger in the scenario with faults was not examined.
+
 ## Earlier, with fewer of the fixes
 
 **Method.** `framelog run` with the demo's scenario, changed to 6 s of warm-up, 15 s of measurement, matches of 22 s and the power loss at 9 s. Three servers and the load generator shared
@@ -80,4 +86,27 @@ Every match completed, and every gate held.
 
 **Reading.** The 2 s are the wait of a new cluster's seeds. The other figures are noisy: the host had other tenants, and the tool marked 11 of the 14 runs as void speed measurements, because
 its load generator ran late. The ranges of rooms per core overlap, so a loss of up to a tenth is neither shown nor excluded. The longest stall was higher in most pairs, and its cause is not known.
-The figures in `docs/internals/performance.md` have not been measured again.
+
+## Availability
+
+The longer pauses and new refusals, as each bug's file or the changelog states them. They were not measured again for this table.
+
+| When | Cost | Source |
+|---|---|---|
+| Two or three of a room's servers restart together, and a player is absent or the outage took over 18 s | The room pauses for its reconnect window, at most 21 s, and its API gives 503. With a silent seat a recovery can take about 26 s | [Short logs](recovery-short-logs-end-together.md), [absent player](recovery-absent-player-loses-frames.md) |
+| Only two of a room's servers return, more than about 16 s after the pause | The room waits for the third | [Released result](recovery-released-result-discarded.md) |
+| Two servers restart, and all players have clients of c8de75d | The room waits for the third | [Clients without leases](recovery-clients-without-leases.md) |
+| Half of the servers do not return from a power loss | The others stay unready until they are restarted after 10 minutes, and their rooms stay paused unless all players are connected | [Readiness](readiness-by-timeout.md), [former members](recovery-former-members-resume-alone.md) |
+| A room's server is down, and no roommate acknowledges frames | A relaunched app or a backfilled player waits up to 20 s for new frames | [New session](recovery-new-session-frames-discarded.md), [backfill](record-backfilled-player-loses-confirmed-frames.md) |
+| A room's server is down, and nobody acknowledges a closure | The kick gives 503 for up to 20 s | [Closures](closures-wait-with-a-server-down.md) |
+| A leader dies with no player connected | An inspection gives 503 for up to 20 s | [Frame count](api-frame-count-falls-after-failover.md) |
+| Two servers in different zones stay down after a power loss | Keys get 503 for 70 s, not 10 s | [Two failures](second-room-after-two-failures-and-an-empty-disk.md) |
+| Servers of three zones fail together | Keys without two surviving owners get 503 until those ids run again, or for 5 h 25 min | [Long outages](keys-outlast-long-outages.md) |
+| Most servers fail together, or two of three | Keys get 503 until those ids run again, without limit. Creation without a key stops after 30 minutes, or at once if one server is left | [Long partition](api-long-partition-splits-keys.md), [minority](fleet-minority-rooms-denied.md) |
+| Two servers are lost | Listings give 503 for 6 h, not 5 h 25 min | [Long partition](api-long-partition-splits-keys.md) |
+| A server starts | It is ready only after it has read its archive and the rooms have their copies: without limit if no node has capacity | [Archive](archive-drain-counts-corrupt-copy.md), [repairs](ops-ready-before-removed-threads-are-replaced.md) |
+| A scale-in without a `bootstrap-address` | The drain can take a room's reconnect window, at most 601 s | [Redirects](ops-redirects-end-before-long-window.md) |
+| A new cluster starts | 2 s longer | [Seeds](ops-zone-restart-splits-cluster.md) |
+| A client has a retired secret or another wire version | It fails after 60 s by default, not 3 s | [Forged notice](edge-forged-notice-ends-join.md) |
+
+The [changelog](../CHANGELOG.md#before-you-upgrade) has what operators must do about them.

@@ -4,7 +4,7 @@
 mostly through [deferred frames](deferred-frames.md): without them the ratio is 0.80. **Every CPU target is missed.**
 
 **Method.** Unless stated: real processes at `fdee6d5` on an idle 32-core VM, five runs of 6 s, alternating with 402d2b3, as median and range.
-A target needs four valid runs. [Performance](../docs/internals/performance.md#rooms-per-core) has the commands and the invalid runs. The
+A target needs four valid runs. [Performance](../docs/internals/performance.md#rooms-per-core) has the commands, and its version at `c8de75d` the invalid runs. The
 baseline commit was not run, nor AF_XDP with analog inputs.
 
 | Target | Measured | Verdict | What stops it |
@@ -33,7 +33,7 @@ two of five runs, and no lower load was measured. ENet at 450 is near its own li
 
 Four runs at `30b67a6` gave the bare echo 614–740 rooms per core, and renet with netcode 171–188, or 255–286 without its separate acknowledgement datagrams.
 
-The [faults at 500 rooms a server](../docs/internals/performance.md#faults-at-500-rooms-a-server) were measured at `e7d7ba1`. They miss the goals of 70 ms for the probes' stall p99,
+The [faults at 500 rooms a server](../docs/internals/performance.md#faults-at-500-rooms-a-server) in that version were measured at `e7d7ba1`. They miss the goals of 70 ms for the probes' stall p99,
 and of 2 ms for the p99 increase of roommates and bystanders.
 
 ## Other paths in the release
