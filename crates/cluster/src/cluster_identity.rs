@@ -437,6 +437,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the replacement of the seed is rejected")]
+    fn known_issue_a_wiped_seed_with_a_new_id_is_accepted_by_members_that_have_the_last_address_of_a_removed_name() {
+        let member = create_resolved_member(&["a", "removed"]);
+        let replacement = create_seeded_identity(1, None, &[1], &["removed"]).build_introduction(0);
+        // The view has no entry for a new id, so `has_listed_address` is false.
+        let is_accepted = member.is_same_cluster(&replacement) || member.may_adopt(&replacement, false);
+        assert!(is_accepted, "the replacement of the seed is rejected");
+    }
+
+    #[test]
     fn a_server_with_a_members_id_and_address_is_not_adopted_if_its_unresolved_names_differ() {
         let member = create_resolved_member(&["old1", "old2"]);
         for names in [&["new2"][..], &["new2", "old2"]] {
