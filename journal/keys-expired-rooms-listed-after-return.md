@@ -14,3 +14,5 @@ A safe removal needs holders that repeat the announcement, also during a drain, 
 The fix for paused rooms stays, because a second room is worse than a stale listing.
 
 **Test.** `known_issue_a_returning_server_does_not_list_an_expired_room_that_was_once_paused` is expected to fail.
+
+**A more ordinary trigger.** A later model tester got the same after a restart of all servers of which one booted 15 s late: 19 to 44 of 60 expired rooms were listed, in three runs, and none at 506e2db.
