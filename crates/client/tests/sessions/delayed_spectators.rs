@@ -179,7 +179,7 @@ fn commands_of_frame_0_are_delayed() {
 }
 
 /// Runs for `duration_ms`, and notes when player 0 and the spectator receive each frame.
-fn record_receipt_times(world: &mut World, duration_ms: u64, times_us: &mut [Vec<u64>; 2]) {
+pub fn record_receipt_times(world: &mut World, duration_ms: u64, times_us: &mut [Vec<u64>; 2]) {
     for _ in 0..duration_ms {
         world.run_for_ms(1);
         for (times_us, index) in times_us.iter_mut().zip([0, world.players.len() - 1]) {

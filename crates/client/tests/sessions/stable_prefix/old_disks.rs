@@ -1,5 +1,6 @@
 //! Whatever a player or the room API was told survives a recovery with an old disk.
 
+mod discarded_frames;
 mod false_reports;
 mod fast_clocks;
 mod memory_snapshots;
