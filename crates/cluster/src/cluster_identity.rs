@@ -480,6 +480,22 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "the two halves reject each other")]
+    fn known_issue_a_replaced_seed_with_a_cluster_id_merges_with_members_whose_unresolved_names_differ() {
+        let are_merged = |member_names: &[&str], seed_names: &[&str]| {
+            let mut member = create_seeded_identity(2, Some(20), &[1], member_names);
+            member.handle_gossip(0, create_seeded_identity(1, Some(20), &[1], member_names).get_gossip(0));
+            list_acceptances(&member, &create_seeded_identity(1, Some(30), &[1], seed_names)).contains(&true)
+        };
+        assert!(are_merged(&["b"], &["b"]), "equal seed lists do not merge");
+        assert_eq!(
+            [are_merged(&[], &["b"]), are_merged(&["b"], &["c"])],
+            [true; 2],
+            "the two halves reject each other"
+        );
+    }
+
+    #[test]
     fn a_new_seed_contacts_and_accepts_a_server_that_adds_itself_to_the_same_seeds() {
         for (old_seeds, expected) in [([1, 2, 3, 4], true), ([1, 2, 9, 4], false)] {
             let (mut old_server, mut seed) =
