@@ -57,3 +57,10 @@ fn known_issue_seeds_with_stalls_of_other_causes_pass() {
         assert_eq!(run_seed(seed).failure, None, "seed {seed}");
     }
 }
+
+/// See journal/relaunch-beside-a-hung-disk-delays-move.md. A change of any message can alter the seed's course.
+#[test]
+#[should_panic(expected = "GrayFailure(HungDisk): no confirmation within 5 s")]
+fn known_issue_a_room_whose_only_player_relaunches_survives_a_death_30_s_after_a_disk_has_hung() {
+    assert_eq!(run_seed(70000349).failure, None);
+}
