@@ -64,3 +64,19 @@ fn known_issue_seeds_with_stalls_of_other_causes_pass() {
 fn known_issue_a_room_whose_only_player_relaunches_survives_a_death_30_s_after_a_disk_has_hung() {
     assert_eq!(run_seed(70000349).failure, None);
 }
+
+/// See journal/replay-without-a-copy-blocks-readiness.md. A change of any message can alter the seed's course.
+#[test]
+#[should_panic(expected = "is not ready within 30 s")]
+fn known_issue_servers_become_ready_after_overlapping_restarts_around_the_end_of_a_room() {
+    assert_eq!(run_seed(70014666).failure, None);
+}
+
+/// See journal/slow-creation-beside-a-sick-server.md. A change of any message can alter a seed's course.
+#[test]
+#[should_panic(expected = "creation on a healthy server takes too long")]
+fn known_issue_a_sick_server_delays_no_creation_with_a_key() {
+    for seed in [70002036, 70016794, 70022477] {
+        assert_eq!(run_seed(seed).failure, None, "seed {seed}");
+    }
+}
