@@ -12,4 +12,8 @@ The tester's guess is that two rules undo each other: one moves leadership to th
 
 **Open.** It was found too late to test a fix, and none was tried.
 
-**Test.** There is no test.
+**Test.** `known_issue_players_behind_three_one_way_partitions_meet_the_stall_limit` makes the same cuts in the simulator. It shows a stall of 1.2 s that begins with the cuts, and 131 ms without the cut between the servers.
+That stall is also there with all three cuts in both directions; the tester's script ignores the first 3 s, so its control does not contradict this.
+
+**The repeated stalls have no test.** From 3 s after the cuts, no stall exceeded about 100 ms in 64 simulated runs with different seeds, round trips and sync times. Leader changes were not counted.
+The first stall may have another cause than the later ones, so a fix needs a run on real processes too.

@@ -272,3 +272,19 @@ fn known_issue_distant_players_whose_relay_is_removed_meet_the_stall_limit() {
     scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 200.0.into();
     (0..32).for_each(|seed| assert_only_stall_limit(&Scenario { seed, ..scenario.clone() }));
 }
+
+/// Servers 0 and 2 reach each other, and the players reach server 0, all in both directions.
+#[test]
+#[should_panic(expected = "stall_max_ms exceeds 300")]
+fn known_issue_players_behind_three_one_way_partitions_meet_the_stall_limit() {
+    let faults = [(1, "clients"), (2, "clients"), (1, "zone:0")].map(|(zone, peer)| {
+        format!(
+            "{{ at_s = 1, target = 'zone:{zone}', expect = 'failover', kind = 'partition', peer = '{peer}', \
+             direction = 'outbound' }}"
+        )
+    });
+    let mut scenario = create_scenario(3, 5, &faults.join(", "));
+    let class = &mut scenario.room_classes[0];
+    (class.tick_hz, class.players) = (30.0.into(), 2.0.into());
+    assert_only_stall_limit(&scenario);
+}
