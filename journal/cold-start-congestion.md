@@ -96,3 +96,12 @@ So their traffic is not the cause: each node asks each of the 31 once. The crash
 
 Their work may be. In each tick of 50 ms, every node searched its member list twice for each voter. In a profile of the harness with 400 servers, the voters had 250 of 1,173 samples.
 They are now looked up only when the view has changed, and have 86 of 901 (one run each). The messages of a start of 150 servers are the same in number, second by second. No test guards this cost, and its effect on 1,000 real processes is not measured here.
+
+**Later runs of 1,000,** one each, by the same method. Both fail the stall limit, and neither had a violation.
+
+| Commit | Admitted and completed, of 243 | Longest stall, ms |
+|---|---|---|
+| 811a094, the first with [agreed voters](agreed-voters.md) | 228 | 1,545 |
+| c2800ff, which looks up the voters only when the view has changed | 237 | 781 |
+
+At c2800ff the rooms that the faults hit stalled for at most 158 ms. The longest stalls came 22 s after the crash, in other rooms, and the run had 2,173 false suspicions. The cause is still not profiled.
