@@ -18,12 +18,12 @@ Three scripts need two programs whose sources were lost. They were written again
 ## Recorded runs on real processes
 
 A model tester ran its load program 21 times on new seeds, in every fault mode: 4,317 rooms and 12.9 million frames, with 322 kills, 492 cuts, 97 empty disks and 25 old ones. Within the fault model there was no fork, lost frame,
-wrong input, lost command, changed result or crash. It found [an early last frame](DISCARDED) and [leaders that flap](leader-flaps-behind-one-way-links.md).
+wrong input, lost command, changed result or crash. It found [an early last frame](record-discarded-end-shortens-delay.md) and [leaders that flap](leader-flaps-behind-one-way-links.md).
 
-The checker also reported about 580 pauses and some 3,400 suspicions, mostly of inspections that lagged. It predates the wait for absent players, and the tester attributed most reports to that or to load. They were not all diagnosed one by one.
+The checker also reported about 580 pauses and over 3,400 suspicions, mostly of inspections that lagged. It predates the wait for absent players, and the tester attributed most reports to that or to load. They were not all diagnosed one by one.
 In the runs that wipe any number of disks, 15 rooms lost two or three, and so their replays.
 
-**A wrong suspicion.** For weeks of changes that checker had sometimes reported a lost command. It took each later input for one tick of time, but inputs that were queued in a pause are confirmed in one burst, and the match
+**A wrong suspicion.** That checker had sometimes reported a lost command. It took each later input for one tick of time, but inputs that were queued in a pause are confirmed in one burst, and the match
 or the session ended before the command's next repetition. By the clock, none of 17 cases remains, and 49 of 49 planted losses are still reported.
 
 The upgrade from c8de75d in the changelog held with live matches, with kept disks (590 rooms) and with empty ones (612). Its checker was not tested with planted violations.
@@ -44,7 +44,7 @@ At 2fd765b, both commands of the README exit with 0. The tests had all cores, no
 
 - One recorded run had a room that paused away from any fault, at a load of 140. Its record was not kept, and two repetitions were clean.
 - Beside c8de75d, 21 of 288 rooms had results that differed between servers, with equal history hashes. The field was not identified.
-- A run that a [since undone](CRASHLOOP) change had forked also reported an input that the seat never sent.
+- A run that a [since undone](record-crash-loop-hangs-recovery.md) change had forked also reported an input that the seat never sent.
 - By reading: a cursor from a first page that no node answered has no age, so it can miss a gap. Within 10 s of a deploy of four servers, the plan can drop a zone's only voter.
   A discarded last frame may also misdate late frames in a live match.
 - Four rooms that had lost two disks were still listed after 23 minutes.
