@@ -28,6 +28,23 @@ or the session ended before the command's next repetition. By the clock, none of
 
 The upgrade from c8de75d in the changelog held with live matches, with kept disks (590 rooms) and with empty ones (612). Its checker was not tested with planted violations.
 
+## 100,000 simulator seeds
+
+Of the untried seeds 70,000,000 to 70,100,000, 87 failed. None had a lost or changed frame, a wrong answer or a panic. They were sorted by their messages, and only a few were traced.
+
+| Failure | Count | Seeds and state |
+|---|---|---|
+| A stall over the limit | 54 | 32 of players and 22 of spectators. 14 lasted over 1 s: a player's at most 1.5 s, a spectator's 5.7 s (70091584). Not traced; [the known causes](varied-seeds.md#failures-by-cause) have such durations |
+| A pause within the wait for absent players | 19 | At most 21.5 s. The checker is stricter than the guarantees |
+| [A creation beside a sick server](slow-creation-beside-a-sick-server.md) | 5 | Four took over 1 s, and 70065939 gave 503 beside a full disk |
+| A room does not resume in time | 3 | [70000349](relaunch-beside-a-hung-disk-delays-move.md). In 70039373 two servers failed as a 20 s partition ended, which looks like the known case. 70098984 was 6.6 s late |
+| A join without an answer | 2 | 70012912 waited 20.4 s, about the wait for the stable prefix. 70041578 waited 28 s, which nothing explains |
+| A scale-in's drains take over 30 s | 2 | 70037307, which 506e2db fails too, waits for "live rooms". 70098891. Not traced |
+| [Servers stay unready](replay-without-a-copy-blocks-readiness.md) | 1 | 70014666 |
+| Four missed inputs in a row at 1 Hz | 1 | 70072662, which 506e2db fails too. An earlier seed with that symptom had a cause that is fixed, so there is a second one |
+
+The long join, the drains and the missed inputs have expected failures in `seeds.rs`, which replay one seed each. No fix was tried.
+
 ## Models and planted bugs
 
 These ran at 6a9f2cf and f824a0e. The replication crate has not changed since.

@@ -80,3 +80,22 @@ fn known_issue_a_sick_server_delays_no_creation_with_a_key() {
         assert_eq!(run_seed(seed).failure, None, "seed {seed}");
     }
 }
+
+/// See journal/final-checks.md for this test and the next two. A change of any message can alter a seed's course.
+#[test]
+#[should_panic(expected = "the drains do not complete within 30 s")]
+fn known_issue_the_drains_of_a_scale_in_complete() {
+    assert_eq!(run_seed(70037307).failure, None);
+}
+
+#[test]
+#[should_panic(expected = "UnansweredJoins")]
+fn known_issue_a_join_during_faults_gets_an_answer() {
+    assert_eq!(run_seed(70041578).failure, None);
+}
+
+#[test]
+#[should_panic(expected = "missed_run_max_ms")]
+fn known_issue_an_online_player_at_1_hz_misses_no_four_inputs_in_a_row() {
+    assert_eq!(run_seed(70072662).failure, None);
+}
