@@ -1,0 +1,24 @@
+# shellcheck shell=bash
+# Functions that the checks share.
+
+# Builds every target of the workspace, as `cargo test --workspace` does. A build of single packages would select other
+# features, and replace executables that another check is running.
+build_workspace() {
+  cargo build --quiet --locked --workspace --all-targets
+}
+
+# Runs a command under SCHED_IDLE, so that it yields the CPU to every test on real time.
+run_at_idle_priority() {
+  chrt --idle 0 "$@"
+}
+
+# Prints the CPUs that this process may use, one on each line.
+list_allowed_cpus() {
+  sed -n 's/^Cpus_allowed_list:\s*//p' /proc/self/status | tr , '\n' |
+    while IFS=- read -r first last; do seq "$first" "${last:-$first}"; done
+}
+
+# Prints CPU_COUNT of the allowed CPUs from FIRST_INDEX on, as a list for taskset. Takes FIRST_INDEX and CPU_COUNT.
+select_cpus() {
+  list_allowed_cpus | sed -n "$(($1 + 1)),$(($1 + $2))p" | paste -sd ,
+}
