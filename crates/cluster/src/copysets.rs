@@ -16,7 +16,7 @@ use crate::message::{Context, Message};
 use crate::stability::Stability;
 use crate::view::{View, count_zones, hash_member_id, hash_members, mix_bits};
 use crate::zone_health::ZoneHealth;
-use crate::{Host, NodeLoad, ZONE_WAIT_US};
+use crate::{NodeLoad, PlacementHost, ZONE_WAIT_US};
 
 const MIN_COPYSET_COUNT: usize = 6;
 /// The minimum for each of a server's several threads, which together spread its crash as widely. See journal/small-batches.md.
@@ -154,7 +154,7 @@ impl Copysets {
 
     /// Returns whether a third of the peers are suspected, or two servers of a zone in which no peer is live. One zone
     /// can have well under a third of a node's peers.
-    pub fn suspects_zone_loss(&self, now_us: u64, host: &dyn Host) -> bool {
+    pub fn suspects_zone_loss(&self, now_us: u64, host: &dyn PlacementHost) -> bool {
         let is_suspected = |peer: &Peer| host.is_suspected(peer.member.id);
         let suspected = Vec::from_iter(self.peers.values().filter(|peer| is_suspected(peer)).map(|peer| peer.member));
         let is_in_lost_zone = |member: &Member| {
@@ -171,7 +171,7 @@ impl Copysets {
     }
 
     /// Returns a zone that `members` lack, that has no live peer, and whose outage began less than [`ZONE_WAIT_US`] ago.
-    pub fn find_awaited_zone(&self, now_us: u64, host: &dyn Host, members: &[Member]) -> Option<Zone> {
+    pub fn find_awaited_zone(&self, now_us: u64, host: &dyn PlacementHost, members: &[Member]) -> Option<Zone> {
         let is_live = |peer: &Peer| peer.is_reporting(now_us) && !host.is_suspected(peer.member.id);
         self.zones.keys().copied().find(|&zone| {
             self.get_zone_outage_us(now_us, zone) < ZONE_WAIT_US

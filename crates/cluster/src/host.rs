@@ -33,7 +33,16 @@ impl LocalRoom<'_> {
     }
 }
 
-pub trait Host {
+/// What placement reads of the node.
+pub trait PlacementHost {
+    /// Returns whether the node's failure detector monitors `member_id` and currently suspects it.
+    fn is_suspected(&self, member_id: MemberId) -> bool;
+
+    /// Returns false while the node is overloaded or unhealthy, so that it gets no new replicas.
+    fn can_accept_rooms(&self) -> bool;
+}
+
+pub trait Host: PlacementHost {
     /// Sends an encrypted, authenticated and replay-protected message. It may be lost or reordered. `boot_id` is
     /// that of the expected receiver, or `UNKNOWN`. If it is right, the first message on a link needs no handshake.
     fn send_message(&mut self, peer_address: SocketAddr, boot_id: BootId, message: &[u8]);
@@ -78,12 +87,6 @@ pub trait Host {
         settings: &RoomSettings,
         addresses: &[ServerAddress],
     ) -> String;
-
-    /// Returns whether the node's failure detector monitors `member_id` and currently suspects it.
-    fn is_suspected(&self, member_id: MemberId) -> bool;
-
-    /// Returns false while the node is overloaded or unhealthy, so that it gets no new replicas.
-    fn can_accept_rooms(&self) -> bool;
 }
 
 /// Returns the client addresses of `replicas`, the leader's first, in an order on which all replicas agree.

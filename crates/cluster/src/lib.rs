@@ -51,7 +51,7 @@ pub use batch_pacer::BatchPacer;
 pub use cluster::{Cluster, ClusterMetrics, HandshakeOutcome};
 pub use config::ClusterConfig;
 pub use feed_cursor::FeedCursor;
-pub use host::{Host, LocalRoom, MAX_MESSAGE_BYTES};
+pub use host::{Host, LocalRoom, MAX_MESSAGE_BYTES, PlacementHost};
 pub use load::{ClientAddressState, MeasuredLoad, NodeLoad, NodeReport, ReplicaPriority, get_room_cost};
 pub use operation::{RedundancyReport, RedundancyStatus};
 pub use outcome::OutcomeTally;

@@ -9,7 +9,7 @@ use crate::copysets::{Copysets, is_in_other_zone, is_on_other_server};
 pub(crate) use crate::load::get_room_cost;
 use crate::load::{FOLLOWER_WEIGHT, LEADER_WEIGHT, ReplicaPriority};
 use crate::view::{View, count_zones, hash_member_id, hash_members, hash_node_id, mix_bits};
-use crate::{Host, NodeLoad, NodeState, UnavailableReason};
+use crate::{NodeLoad, NodeState, PlacementHost, UnavailableReason};
 
 /// How long a room goes without its third copy before it puts two in one zone, if no player could undo that zone's wipe.
 /// It leaves 10 s for the repair before a further death 30 s after the first. See journal/waiting-for-a-zone.md.
@@ -80,7 +80,7 @@ pub(crate) struct Planner<'a> {
     pub admission_share: f32,
     pub view: &'a View,
     pub copysets: &'a mut Copysets,
-    pub host: &'a dyn Host,
+    pub host: &'a dyn PlacementHost,
 }
 
 impl Planner<'_> {

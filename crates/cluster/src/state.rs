@@ -28,7 +28,7 @@ use crate::result_log::ResultLog;
 use crate::room_listing::RecentRemovals;
 use crate::service::RecentCreations;
 use crate::voters::VoterAgreement;
-use crate::{ApiResponse, ClusterConfig, Host, NodeLoad};
+use crate::{ApiResponse, ClusterConfig, NodeLoad, PlacementHost};
 
 const MAINTENANCE_INTERVAL_US: u64 = 50_000;
 /// The timer resolution while operations or publications are pending.
@@ -153,7 +153,7 @@ impl State {
         self.duplicate_id_guard.is_yielding() || self.membership.get_view().is_departed(self.local.id)
     }
 
-    pub fn get_load(&self, host: &dyn Host) -> NodeLoad {
+    pub fn get_load(&self, host: &dyn PlacementHost) -> NodeLoad {
         self.node_report.complete_load(NodeLoad {
             led_cost: self.local_rooms.load.led_cost + self.recent_creations.uncommitted_cost,
             room_capacity: self.config.room_capacity,
@@ -163,7 +163,7 @@ impl State {
     }
 
     /// The reserve is released as soon as the peers suggest a zone loss, because gossip takes seconds to confirm it.
-    pub fn get_admission_share(&self, host: &dyn Host) -> f32 {
+    pub fn get_admission_share(&self, host: &dyn PlacementHost) -> f32 {
         let is_zone_lost = self.copysets.suspects_zone_loss(self.now_us, host);
         let view = self.membership.get_view();
         if is_zone_lost {
@@ -174,7 +174,7 @@ impl State {
     }
 
     /// Returns the share of its capacity up to which a node may lead a new room.
-    fn get_creation_share(&self, host: &dyn Host, local_load: NodeLoad) -> f32 {
+    fn get_creation_share(&self, host: &dyn PlacementHost, local_load: NodeLoad) -> f32 {
         let peer_loads = self.copysets.peers.values().map(|peer| {
             // The rooms of a silent peer have failed over, and count in the loads of their new leaders.
             let is_silent = !peer.is_reporting(self.now_us) || host.is_suspected(peer.member.id);
@@ -184,7 +184,7 @@ impl State {
         if is_reserve_in_use(self.membership.get_view(), share, loads) { 0.0 } else { share }
     }
 
-    pub fn create_planner<'a>(&'a mut self, host: &'a dyn Host) -> Planner<'a> {
+    pub fn create_planner<'a>(&'a mut self, host: &'a dyn PlacementHost) -> Planner<'a> {
         let local_load = self.get_load(host);
         let (view, admission_share) = (self.membership.get_view(), self.get_creation_share(host, local_load));
         Planner {

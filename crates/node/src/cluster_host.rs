@@ -130,7 +130,9 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         let token = self.context.key_ring.issue_token(room_id, grant, *settings, addresses.iter().copied());
         token.with_bootstrap_address(self.context.bootstrap_address.as_ref()).to_string()
     }
+}
 
+impl framelog_cluster::PlacementHost for ClusterHost<'_> {
     fn is_suspected(&self, member_id: MemberId) -> bool {
         self.context.detector.is_suspected(member_id)
     }

@@ -82,16 +82,20 @@ impl Leader {
 
     /// Returns false if a transfer is already planned, or if the match has stopped: each new leader would start the
     /// wait for the final checksums again.
+    pub fn can_plan_transfer(&self) -> bool {
+        let tail = self.sequencer.get_tail();
+        self.planned_transfer.is_none() && (tail.get_stop_reason().is_none() || tail.has_ended())
+    }
+
+    /// Returns false, and does nothing, unless [`Self::can_plan_transfer`] holds.
     pub fn plan_transfer(&mut self, now_us: u64, target_id: MemberId) -> bool {
-        if self.sequencer.get_tail().get_stop_reason().is_some() && !self.sequencer.get_tail().has_ended() {
+        if !self.can_plan_transfer() {
             return false;
         }
-        let is_first = self.planned_transfer.is_none();
         let (frame_count, latest_start_us) =
             (self.sequencer.get_tail().get_frame_count(), now_us + MAX_TRANSFER_DELAY_US);
-        self.planned_transfer
-            .get_or_insert_with(|| Box::new(PlannedTransfer { target_id, frame_count, latest_start_us }));
-        is_first
+        self.planned_transfer = Some(Box::new(PlannedTransfer { target_id, frame_count, latest_start_us }));
+        true
     }
 
     /// Returns the planned transfer's target once a frame has closed, or if none will before `sequencer_deadline_us`

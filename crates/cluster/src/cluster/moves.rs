@@ -6,7 +6,7 @@ use framelog_protocol::{LeaderPreference, Member, NodeId, RoomId, Zone};
 
 use super::Cluster;
 use crate::operation::RedundancyCheck;
-use crate::{Host, MoveRequest, NodeLoad, NodeReport, NodeState, RedundancyReport};
+use crate::{Host, MoveRequest, NodeLoad, NodeReport, NodeState, PlacementHost, RedundancyReport};
 
 impl Cluster {
     /// Chooses a member to take over the replica of `leaving`: a new run of the same node, or else a lightly loaded
@@ -15,7 +15,7 @@ impl Cluster {
     /// without a `waited_us`.
     pub fn choose_replacement(
         &mut self,
-        host: &dyn Host,
+        host: &dyn PlacementHost,
         request: &MoveRequest,
         leaving: &Member,
         waited_us: Option<u64>,
@@ -26,7 +26,7 @@ impl Cluster {
     /// Returns a follower that shares a zone, and a node for its replica in a zone that the room lacks.
     pub fn choose_member_in_missing_zone(
         &mut self,
-        host: &dyn Host,
+        host: &dyn PlacementHost,
         request: &MoveRequest,
     ) -> Option<(Member, Member)> {
         self.state.create_planner(host).choose_member_in_missing_zone(request)
@@ -34,7 +34,11 @@ impl Cluster {
 
     /// Returns a follower and a nearly empty node for its replica, while the local node is well loaded. Call it once a
     /// second for a led room.
-    pub fn choose_emptier_member(&mut self, host: &dyn Host, request: &MoveRequest) -> Option<(Member, Member)> {
+    pub fn choose_emptier_member(
+        &mut self,
+        host: &dyn PlacementHost,
+        request: &MoveRequest,
+    ) -> Option<(Member, Member)> {
         self.state.create_planner(host).choose_emptier_member(request)
     }
 
@@ -42,7 +46,7 @@ impl Cluster {
     /// matching node for its replica.
     pub fn choose_preferred_member(
         &mut self,
-        host: &dyn Host,
+        host: &dyn PlacementHost,
         request: &MoveRequest,
         preference: &LeaderPreference,
     ) -> Option<(Member, Member)> {
@@ -50,11 +54,11 @@ impl Cluster {
     }
 
     /// Returns the share of its capacity up to which a node leads new rooms.
-    pub fn get_admission_share(&self, host: &dyn Host) -> f32 {
+    pub fn get_admission_share(&self, host: &dyn PlacementHost) -> f32 {
         self.state.get_admission_share(host)
     }
 
-    pub fn get_load(&self, host: &dyn Host) -> NodeLoad {
+    pub fn get_load(&self, host: &dyn PlacementHost) -> NodeLoad {
         self.state.get_load(host)
     }
 

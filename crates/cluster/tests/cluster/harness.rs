@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use framelog_cluster::{
     ApiError, ApiRequest, ApiResponse, Cluster, ClusterConfig, ClusterMetrics, CreatedRoom, Host, LocalRoom,
-    MAX_MESSAGE_BYTES,
+    MAX_MESSAGE_BYTES, PlacementHost,
 };
 use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_fs::{MemoryFileSystem, UnreservedSpace};
@@ -195,7 +195,9 @@ impl Host for TestHost<'_> {
     fn issue_token(&self, room_id: RoomId, grant: Grant, _: &RoomSettings, addresses: &[ServerAddress]) -> String {
         format!("{room_id} {grant:?} {addresses:?}")
     }
+}
 
+impl PlacementHost for TestHost<'_> {
     fn is_suspected(&self, member_id: MemberId) -> bool {
         self.world.suspected_members.contains(&member_id)
     }

@@ -38,11 +38,18 @@ impl Room {
         }
     }
 
+    /// Returns whether [`Room::plan_transfer`] would succeed.
+    pub fn can_plan_transfer(&self, target_id: MemberId) -> bool {
+        matches!(&self.role, Role::Leader(leader) if leader.can_plan_transfer())
+            && self.replica.can_propose()
+            && self.replica.find_transfer_target(Some(target_id)).is_some()
+    }
+
     /// Transfers leadership to `target_id` right after the next frame closes, so that the election falls between two
     /// frames. Returns false if the target is not ready or a transfer is under way. Run all stages afterwards.
     pub fn plan_transfer(&mut self, now_us: u64, target_id: MemberId) -> bool {
+        let is_ready = self.can_plan_transfer(target_id);
         let Role::Leader(leader) = &mut self.role else { return false };
-        let is_ready = self.replica.can_propose() && self.replica.find_transfer_target(Some(target_id)).is_some();
         is_ready && leader.plan_transfer(now_us, target_id)
     }
 
