@@ -1,0 +1,64 @@
+//! What a starting boot may claim about its disk.
+
+use crate::marker::{Comparison, MarkedLog};
+use crate::{Marker, RestoredLog};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// The disk has every synced write of the previous boot, so this boot may vote for the earlier ones of its run.
+    Verified,
+    /// The disk lacks synced writes. It counts as no log, like an empty disk.
+    Outdated,
+    /// Nothing is known, as after a reboot. The disk counts as a log, but not as a voter.
+    Unverified,
+}
+
+/// What the owner of one log tells its peers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DiskProof {
+    /// How many of the log's newest boots have lost no synced write, including the current one.
+    pub verified_boot_count: usize,
+    /// Whether the first of those boots found that synced writes were missing.
+    pub is_outdated: bool,
+}
+
+impl DiskProof {
+    pub const UNVERIFIED: Self = Self { verified_boot_count: 1, is_outdated: false };
+}
+
+#[derive(Debug)]
+pub struct BootStart {
+    pub verdict: Verdict,
+    /// One for each log. They hold only once `marker` is stored.
+    pub proofs: Vec<DiskProof>,
+    /// It must be stored before the boot writes to any log.
+    pub marker: Marker,
+    /// The marker that `marker` must overwrite. No later boot may be verified by its earlier content.
+    pub replaced_index: Option<usize>,
+}
+
+/// Compares a server's `logs` with the `markers` that its host has for that server id.
+pub fn start_boot(markers: &[Marker], logs: &[RestoredLog]) -> BootStart {
+    let comparisons = Vec::from_iter(markers.iter().map(|marker| marker.compare_disk(logs)));
+    let find_index = |expected| comparisons.iter().position(|comparison| *comparison == expected);
+    let complete_index = find_index(Comparison::Complete);
+    let match_count = comparisons.iter().filter(|found| matches!(found, Comparison::Complete | Comparison::Incomplete));
+    let lacks_boot_list = logs.iter().any(|log| log.boot_ids.is_empty() && log.last_sequence > 0);
+    let (verdict, is_outdated) = match (complete_index, match_count.count()) {
+        (Some(index), 1) => (Verdict::Verified, markers[index].is_outdated),
+        // Another run has continued from a copy of this disk, and may have acknowledged writes.
+        (Some(index), _) => (Verdict::Unverified, markers[index].is_outdated),
+        (None, 0) if !lacks_boot_list => (Verdict::Unverified, false),
+        (None, _) => (Verdict::Outdated, true),
+    };
+    let predecessor = complete_index.filter(|_| verdict == Verdict::Verified).map(|index| &markers[index]);
+    let mark_log = |log: &RestoredLog| MarkedLog::new(log, predecessor.and_then(|marker| marker.find_log(log.id)));
+    let marker = Marker { logs: logs.iter().map(mark_log).collect(), is_outdated };
+    let get_proof = |log: &MarkedLog| DiskProof { verified_boot_count: log.verified_boot_count, is_outdated };
+    BootStart {
+        verdict,
+        proofs: marker.logs.iter().map(get_proof).collect(),
+        marker,
+        replaced_index: complete_index.or(find_index(Comparison::Superseded)),
+    }
+}
