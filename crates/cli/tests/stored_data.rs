@@ -1,4 +1,5 @@
-//! Files that the releases 0.1.0 (commit 2fad00d), 402d2b3 and c8de75d wrote must open whole. Never regenerate these fixtures.
+//! Files that the releases 0.1.0 (commit 2fad00d), 402d2b3, c8de75d and 96f8036 wrote must open whole.
+//! Never regenerate these fixtures.
 
 use std::process::Command;
 
@@ -11,9 +12,12 @@ fn run_command(release: &str, arguments: &[&str]) -> String {
 
 #[test]
 fn a_replay_keeps_its_frames_and_history_hash() {
-    for (release, history_hash) in
-        [("0.1.0", "74e389d8e7c9651e"), ("402d2b3", "14fdfa4013dc82d9"), ("c8de75d", "f26007df86667d78")]
-    {
+    for (release, history_hash) in [
+        ("0.1.0", "74e389d8e7c9651e"),
+        ("402d2b3", "14fdfa4013dc82d9"),
+        ("c8de75d", "f26007df86667d78"),
+        ("96f8036", "47445f0c0f713a48"),
+    ] {
         run_command(release, &["replay", "verify", "match.replay", "--history-hash", history_hash]);
         let expected_frames = std::fs::read_to_string(format!("tests/fixtures/{release}/match.frames.jsonl")).unwrap();
         assert_eq!(run_command(release, &["replay", "frames", "match.replay"]), expected_frames);
@@ -28,6 +32,7 @@ fn a_record_keeps_all_its_events_and_passes_the_checker() {
         ("0.1.0", 1773, [360.0, 392.0, 180.0, 66.667]),
         ("402d2b3", 1772, [360.0, 388.0, 180.0, 67.725]),
         ("c8de75d", 1996, [360.0, 662.0, 180.0, 68.731]),
+        ("96f8036", 2004, [360.0, 662.0, 180.0, 68.731]),
     ] {
         let output_directory = tempfile::tempdir().unwrap();
         let [report_path, export_path] =

@@ -1,9 +1,14 @@
-//! Data that the releases 0.1.0 (commit 2fad00d), 402d2b3 and c8de75d stored must open whole. Never regenerate these fixtures.
+//! Data that the releases 0.1.0 (commit 2fad00d), 402d2b3, c8de75d and 96f8036 stored must open whole.
+//! Never regenerate these fixtures.
 //!
 //! `fixtures/*/data` holds the data directories of three servers that got SIGKILL together. They had three rooms of
 //! two seats, each created with its name as the idempotency key: `archived` had only a tombstone and a replay, `ended`
 //! had just ended, and `running` was in play. The other files are what the API and the player of seat 0 had received.
-//! c8de75d also has `large`, a running room with history files, whose inputs each repeat one byte 128 times.
+//! Since c8de75d there is also `large`, a running room with history files, whose inputs each repeat one byte 128 times.
+//!
+//! 96f8036 has four servers. Server 2 got SIGKILL 1 s before servers 0 and 1, and server 3 got it 0.7 s before them, so
+//! `paused` and the lobby `waiting`, both on servers 1, 2 and 3, had no majority. `features` has a command, a kick and a
+//! backfill. `feed.page.json` was read between the ends of `archived` and `ended`.
 
 mod common;
 
@@ -23,6 +28,7 @@ struct Release {
     name: &'static str,
     /// Where its servers ran.
     subnet: [u8; 2],
+    server_count: u8,
 }
 
 impl Release {
@@ -37,13 +43,30 @@ impl Release {
     fn read_json_fixture(&self, name: &str) -> Value {
         serde_json::from_slice(&self.read_fixture(name)).unwrap()
     }
+
+    fn read_room_id(&self, room_name: &str) -> Value {
+        self.read_json_fixture(&format!("{room_name}.creation.json"))["room_id"].take()
+    }
+
+    fn read_room_path(&self, room_name: &str) -> String {
+        format!("/v1/rooms/{}", self.read_room_id(room_name).as_str().unwrap())
+    }
+
+    /// Returns the inputs of each frame that the player of seat 0 had confirmed.
+    fn read_frames(&self, room_name: &str) -> Vec<Vec<u8>> {
+        let frame_lines = String::from_utf8(self.read_fixture(&format!("{room_name}.frames"))).unwrap();
+        frame_lines.lines().map(|line| hex::decode(line).unwrap()).collect()
+    }
 }
 
-const RELEASE_C8DE75D: Release = Release { name: "c8de75d", subnet: [103, 0] };
+const RELEASE_0_1_0: Release = Release { name: "0.1.0", subnet: [101, 0], server_count: 3 };
+const RELEASE_402D2B3: Release = Release { name: "402d2b3", subnet: [102, 0], server_count: 3 };
+const RELEASE_C8DE75D: Release = Release { name: "c8de75d", subnet: [103, 0], server_count: 3 };
+const RELEASE_96F8036: Release = Release { name: "96f8036", subnet: [104, 0], server_count: 4 };
+const ROOM_NAMES_OF_96F8036: [&str; 7] = ["archived", "ended", "features", "large", "paused", "running", "waiting"];
 
 fn list_releases() -> impl Iterator<Item = Release> {
-    let releases =
-        [Release { name: "0.1.0", subnet: [101, 0] }, Release { name: "402d2b3", subnet: [102, 0] }, RELEASE_C8DE75D];
+    let releases = [RELEASE_0_1_0, RELEASE_402D2B3, RELEASE_C8DE75D, RELEASE_96F8036];
     releases.into_iter().inspect(|release| println!("release {}", release.name))
 }
 
@@ -79,7 +102,7 @@ impl StoredCluster {
             Command::new("cp").arg("-R").arg(release.get_fixture_path("data/.")).arg(directory.path()).status();
         assert!(copy_status.unwrap().success());
         missing_paths.iter().for_each(|path| fs::remove_file(directory.path().join(path)).unwrap());
-        let options = build_options_in_subnet(release.subnet, 3, directory.path());
+        let options = build_options_in_subnet(release.subnet, release.server_count, directory.path());
         let servers = Vec::from_iter(options.iter().map(TestServer::start));
         servers.iter().for_each(|server| server.wait_for_success("/healthz"));
         Self { servers, _directory: directory, _address_lock: address_lock }
@@ -88,6 +111,20 @@ impl StoredCluster {
     fn wait_until_ready(&self) {
         self.servers.iter().for_each(|server| server.wait_for_success("/readyz"));
     }
+
+    /// Repeats a request to server 0 until its status is not 503, and returns the body.
+    fn call_until_available(&self, method: &str, path: &str, idempotency_key: Option<&str>, body: &str) -> Value {
+        let authorization = format!("Bearer {API_KEY}");
+        let mut headers = vec![("Authorization", authorization.as_str())];
+        headers.extend(idempotency_key.map(|key| ("Idempotency-Key", key)));
+        let mut json = Value::Null;
+        wait_until(&format!("{method} {path} is answered"), || {
+            let response = self.servers[0].try_call(method, path, &headers, body).unwrap();
+            json = response.json;
+            response.status != 503
+        });
+        json
+    }
 }
 
 #[test]
@@ -95,13 +132,12 @@ fn ended_rooms_keep_their_results_and_replays() {
     for release in list_releases() {
         let cluster = StoredCluster::start(&release);
         for name in ["archived", "ended"] {
-            let room_id = release.read_json_fixture(&format!("{name}.creation.json"))["room_id"].take();
-            let path = format!("/v1/rooms/{}", room_id.as_str().unwrap());
+            let path = release.read_room_path(name);
             for server in &cluster.servers {
                 wait_until("the room answers", || server.call("GET", &path, "").status != 503);
                 let result = server.call("GET", &format!("{path}/result"), "").json;
                 let mut expected_result = release.read_json_fixture(&format!("{name}.result.json"));
-                if release.name != RELEASE_C8DE75D.name {
+                if [RELEASE_0_1_0.name, RELEASE_402D2B3.name].contains(&release.name) {
                     // The stored logs hold no comparison of the last frame, so no seat was asked for one.
                     expected_result["checksum_agreement"] = "unreported".into();
                     expected_result["silent_seats"] = json!([]);
@@ -118,8 +154,8 @@ fn ended_rooms_keep_their_results_and_replays() {
 
 #[test]
 fn an_old_room_that_is_archived_from_its_log_has_no_silent_seats() {
-    let release = list_releases().find(|release| release.name == "402d2b3").unwrap();
-    let room_id = release.read_json_fixture("ended.creation.json")["room_id"].take();
+    let release = RELEASE_402D2B3;
+    let room_id = release.read_room_id("ended");
     let room_id = room_id.as_str().unwrap();
     let replay_paths = [0, 1, 2].map(|server| format!("{server}/replays/0/{room_id}.replay"));
     let cluster = StoredCluster::start_without_files(&release, &replay_paths);
@@ -132,24 +168,83 @@ fn an_old_room_that_is_archived_from_its_log_has_no_silent_seats() {
 fn idempotency_keys_still_name_their_rooms() {
     for release in list_releases() {
         let cluster = StoredCluster::start(&release);
-        let authorization = format!("Bearer {API_KEY}");
-        for (name, frame_limit) in [("archived", Some(120)), ("ended", Some(120)), ("running", None)] {
-            let headers = [("Authorization", authorization.as_str()), ("Idempotency-Key", name)];
-            let body =
-                json!({"seat_count": 2, "tick_hz": 120, "input_bytes": 4, "frame_limit": frame_limit}).to_string();
-            let mut room = Value::Null;
-            wait_until("the retry is answered", || {
-                let response = cluster.servers[0].try_call("POST", "/v1/rooms", &headers, &body).unwrap();
-                room = response.json;
-                response.status != 503
-            });
-            assert_eq!(
-                room["room_id"],
-                release.read_json_fixture(&format!("{name}.creation.json"))["room_id"],
-                "{name}: {room}"
-            );
+        let requests: Vec<(&str, Value)> = if release.name == RELEASE_96F8036.name {
+            ROOM_NAMES_OF_96F8036.map(|name| (name, release.read_json_fixture(&format!("{name}.request.json")))).into()
+        } else {
+            let build_body =
+                |frame_limit| json!({"seat_count": 2, "tick_hz": 120, "input_bytes": 4, "frame_limit": frame_limit});
+            vec![("archived", build_body(Some(120))), ("ended", build_body(Some(120))), ("running", build_body(None))]
+        };
+        for (name, body) in requests {
+            let room = cluster.call_until_available("POST", "/v1/rooms", Some(name), &body.to_string());
+            assert_eq!(room["room_id"], release.read_room_id(name), "{name}: {room}");
         }
     }
+}
+
+fn list_room_ids(page: &Value) -> Vec<Value> {
+    page["rooms"].as_array().unwrap().iter().map(|room| room["room_id"].clone()).collect()
+}
+
+/// `has_gap` is not asserted, because it depends on the wall-clock time since the fixture was written.
+#[test]
+fn a_feed_cursor_returns_the_results_that_followed_it() {
+    let release = RELEASE_96F8036;
+    let cluster = StoredCluster::start(&release);
+    let mut page = release.read_json_fixture("feed.page.json");
+    let mut room_ids = Vec::new();
+    wait_until("the feed is complete", || {
+        let body = json!({"cursor": page["next_cursor"]}).to_string();
+        page = cluster.call_until_available("POST", "/v1/results/read", None, &body);
+        room_ids.extend(list_room_ids(&page));
+        page["is_complete"] == true && page["has_more"] == false
+    });
+    assert!(room_ids.contains(&release.read_room_id("ended")), "the feed returned only {room_ids:?}");
+}
+
+#[test]
+fn a_list_cursor_returns_all_other_rooms() {
+    let release = RELEASE_96F8036;
+    let cluster = StoredCluster::start(&release);
+    let mut page = release.read_json_fixture("list.page.json");
+    let mut room_ids = list_room_ids(&page);
+    while let Some(cursor) = page["next_cursor"].as_str() {
+        page = cluster.call_until_available("GET", &format!("/v1/rooms?cursor={cursor}"), None, "");
+        room_ids.extend(list_room_ids(&page));
+    }
+    let mut expected_ids = ROOM_NAMES_OF_96F8036.map(|name| release.read_room_id(name));
+    expected_ids.sort_by_key(Value::to_string);
+    assert_eq!(room_ids, expected_ids);
+}
+
+/// Resumes seat 0 of the room from its checkpoint, and joins seat 1 and a spectator with their stored tokens.
+fn continue_match(release: &Release, room_name: &str) {
+    let tokens = release.read_json_fixture(&format!("{room_name}.creation.json"))["tokens"].take();
+    let spectator_token = release.read_json_fixture(&format!("{room_name}.spectator.json"))["token"].take();
+    let stored_frames = release.read_frames(room_name);
+
+    let checkpoint = Checkpoint::from_bytes(&release.read_fixture(&format!("{room_name}.checkpoint"))).unwrap();
+    assert_eq!(checkpoint.get_frame(), 60);
+    let session = UdpSession::resume(tokens[0].as_str().unwrap(), &checkpoint, SessionConfig::default()).unwrap();
+    let mut players = [
+        Player { session, confirmed_frames: stored_frames[..60].to_vec() },
+        Player::join(&tokens[1]),
+        Player::join(&spectator_token),
+    ];
+    play_frames(&mut players, stored_frames.len());
+    assert_eq!(players[1].confirmed_frames[..stored_frames.len()], stored_frames);
+    // All stored inputs end in 0xa5, a missed input is zeros, and the new inputs are random.
+    let is_new_input = |input: &[u8]| ![0, 0xa5].contains(&input[3]);
+    play_until("both seats play again", &mut players, |players| {
+        players[2].confirmed_frames.iter().any(|frame| frame.chunks(4).all(is_new_input))
+    });
+}
+
+/// Joins with the token in the fixture `token_file_name`, and expects `expected_frames` first.
+fn assert_first_frames(release: &Release, token_file_name: &str, expected_frames: &[Vec<u8>]) {
+    let mut players = [Player::join(&release.read_json_fixture(token_file_name)["token"])];
+    play_frames(&mut players, expected_frames.len());
+    assert!(players[0].confirmed_frames.starts_with(expected_frames), "{token_file_name} gets other frames");
 }
 
 #[test]
@@ -158,42 +253,55 @@ fn slow_a_running_match_continues_with_its_tokens_and_a_checkpoint() {
     test_releases_concurrently(|release| {
         allow_seat_wait();
         let cluster = StoredCluster::start(&release);
-        let tokens = release.read_json_fixture("running.creation.json")["tokens"].take();
-        let spectator_token = release.read_json_fixture("running.spectator.json")["token"].take();
-        let frame_lines = String::from_utf8(release.read_fixture("running.frames")).unwrap();
-        let stored_frames: Vec<_> = frame_lines.lines().map(|line| hex::decode(line).unwrap()).collect();
-
-        let checkpoint = Checkpoint::from_bytes(&release.read_fixture("running.checkpoint")).unwrap();
-        assert_eq!(checkpoint.get_frame(), 60);
-        let session = UdpSession::resume(tokens[0].as_str().unwrap(), &checkpoint, SessionConfig::default()).unwrap();
-        let mut players = [
-            Player { session, confirmed_frames: stored_frames[..60].to_vec() },
-            Player::join(&tokens[1]),
-            Player::join(&spectator_token),
-        ];
-        play_frames(&mut players, stored_frames.len());
-        assert_eq!(players[1].confirmed_frames[..stored_frames.len()], stored_frames);
-        // All stored inputs end in 0xa5, a missed input is zeros, and the new inputs are random.
-        let is_new_input = |input: &[u8]| ![0, 0xa5].contains(&input[3]);
-        play_until("both seats play again", &mut players, |players| {
-            players[2].confirmed_frames.iter().any(|frame| frame.chunks(4).all(is_new_input))
-        });
+        continue_match(&release, "running");
         cluster.wait_until_ready();
     });
 }
 
 #[test]
 #[ignore = "takes 25 s"]
+fn slow_a_paused_match_continues_with_its_tokens_and_a_checkpoint() {
+    allow_seat_wait();
+    let cluster = StoredCluster::start(&RELEASE_96F8036);
+    continue_match(&RELEASE_96F8036, "paused");
+    cluster.wait_until_ready();
+}
+
+#[test]
+#[ignore = "takes 25 s"]
+fn slow_commands_backfills_lobbies_and_delayed_spectators_keep_their_state() {
+    allow_seat_wait();
+    let release = RELEASE_96F8036;
+    let cluster = StoredCluster::start(&release);
+    let path = release.read_room_path("features");
+    let (room, stored_room) =
+        (cluster.call_until_available("GET", &path, None, ""), release.read_json_fixture("features.room.json"));
+    for field in ["state", "features", "seats", "seat_generations"] {
+        assert_eq!(room[field], stored_room[field], "{field} of {room}");
+    }
+    let body = json!({"payload": "sudden death"}).to_string();
+    let command = cluster.call_until_available("POST", &format!("{path}/commands"), Some("command"), &body);
+    assert_eq!(command, release.read_json_fixture("features.command.json"));
+    assert_first_frames(&release, "features.backfill.json", &release.read_frames("features"));
+    assert_first_frames(&release, "running.delayed-spectator.json", &release.read_frames("running"));
+
+    let tokens = release.read_json_fixture("waiting.creation.json")["tokens"].take();
+    let mut players = [Player::join(&tokens[0]), Player::join(&tokens[1])];
+    play_frames(&mut players, 10);
+    assert_eq!(players[0].session.get_metadata(), Some("lobby"));
+}
+
+#[test]
+#[ignore = "takes 25 s"]
 fn slow_history_files_keep_their_frames() {
     allow_seat_wait();
-    let cluster = StoredCluster::start(&RELEASE_C8DE75D);
-    let frame_lines = String::from_utf8(RELEASE_C8DE75D.read_fixture("large.frames")).unwrap();
-    let expand_frame = |line| hex::decode(line).unwrap().into_iter().flat_map(|byte| [byte; 128]).collect();
-    let expected_frames: Vec<Vec<u8>> = frame_lines.lines().map(expand_frame).collect();
-    let mut spectators = [Player::join(&RELEASE_C8DE75D.read_json_fixture("large.spectator.json")["token"])];
-    play_frames(&mut spectators, expected_frames.len());
-    assert!(spectators[0].confirmed_frames.starts_with(&expected_frames), "the frames differ from large.frames");
-    cluster.wait_until_ready();
+    for release in [RELEASE_C8DE75D, RELEASE_96F8036] {
+        let cluster = StoredCluster::start(&release);
+        let expand_frame = |frame: Vec<u8>| frame.into_iter().flat_map(|byte| [byte; 128]).collect();
+        let expected_frames: Vec<Vec<u8>> = release.read_frames("large").into_iter().map(expand_frame).collect();
+        assert_first_frames(&release, "large.spectator.json", &expected_frames);
+        cluster.wait_until_ready();
+    }
 }
 
 #[test]
@@ -202,8 +310,7 @@ fn slow_a_running_room_recovers_after_all_servers_have_changed_their_addresses()
     test_releases_concurrently(|release| {
         allow_seat_wait();
         let cluster = StoredCluster::start(&Release { subnet: [release.subnet[0], 1], ..release });
-        let room_id = release.read_json_fixture("running.creation.json")["room_id"].take();
-        let path = format!("/v1/rooms/{}", room_id.as_str().unwrap());
+        let path = release.read_room_path("running");
         wait_until("the room has a leader", || cluster.servers[0].call("GET", &path, "").status == 200);
         cluster.wait_until_ready();
     });
