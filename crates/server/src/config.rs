@@ -76,6 +76,9 @@ pub struct ServeOptions {
     /// Directory for the WALs and replays [default: framelog-data]
     #[arg(long, env = "FRAMELOG_DATA_DIRECTORY", value_name = "DIRECTORY")]
     pub data_directory: Option<PathBuf>,
+    /// Directory on tmpfs that outlasts the process, for the marker that proves a restarted server's disk [default: /dev/shm]
+    #[arg(long, env = "FRAMELOG_MARKER_DIRECTORY", value_name = "DIRECTORY")]
+    pub marker_directory: Option<PathBuf>,
     /// Number of event loops, at most one per core [default: 1]
     #[arg(long, env = "FRAMELOG_THREADS", value_name = "COUNT")]
     pub threads: Option<u16>,
@@ -139,6 +142,8 @@ pub struct ServerConfig {
     pub seeds: Vec<String>,
     pub bootstrap_address: Option<BootstrapAddress>,
     pub data_directory: PathBuf,
+    /// `None` selects the default, which the server can do without.
+    pub marker_directory: Option<PathBuf>,
     pub thread_count: u16,
     pub cluster_secrets: Vec<Secret>,
     pub api_keys: Vec<Secret>,
@@ -223,6 +228,7 @@ impl ServeOptions {
             seeds,
             bootstrap_address: bootstrap_address.transpose()?,
             data_directory: self.data_directory.or(file.data_directory).unwrap_or_else(|| "framelog-data".into()),
+            marker_directory: self.marker_directory.or(file.marker_directory),
             thread_count,
             cluster_secrets,
             api_keys,

@@ -20,6 +20,7 @@ use crate::server_process::ServerProcess;
 use crate::test_server::{Control, Setup};
 use crate::{ApiClient, ClusterOptions, Emulation, disk};
 
+const MEMORY_DIRECTORY: &str = "/dev/shm";
 const SEED_COUNT: usize = 5;
 const READY_TIMEOUT: Duration = Duration::from_secs(60);
 /// A status asks every node, so the other servers of a larger cluster are asked only whether they are ready.
@@ -62,6 +63,8 @@ pub struct LocalCluster {
     rng: SmallRng,
     /// Declared after `servers`, so that it is dropped after them.
     directory: ScratchDirectory,
+    /// Has a subdirectory for each server, which stands for the memory of that server's host.
+    memory_directory: ScratchDirectory,
 }
 
 impl LocalCluster {
@@ -91,6 +94,8 @@ impl LocalCluster {
             servers: (0..total_count).map(create_server).collect::<Result<_>>()?,
             rng: SmallRng::seed_from_u64(options.emulation.as_ref().map_or(0, |emulation| emulation.seed)),
             directory: ScratchDirectory::create().context("cannot create a temporary directory")?,
+            memory_directory: ScratchDirectory::create_in(MEMORY_DIRECTORY.as_ref())
+                .with_context(|| format!("cannot create a directory in {MEMORY_DIRECTORY}"))?,
             options,
             cluster_secret,
             api_key,
@@ -161,6 +166,10 @@ impl LocalCluster {
         self.directory.get_path().join(format!("server-{index}"))
     }
 
+    pub fn get_marker_directory(&self, index: usize) -> PathBuf {
+        self.memory_directory.get_path().join(format!("server-{index}"))
+    }
+
     pub fn get_log_path(&self, index: usize) -> PathBuf {
         self.options.log_directory.as_deref().unwrap_or(self.directory.get_path()).join(format!("server-{index}.log"))
     }
@@ -181,13 +190,13 @@ impl LocalCluster {
         rooms.next()?.leader.map(|leader| leader.server_id as usize)
     }
 
-    /// Sends SIGKILL and waits for the process to end.
+    /// Sends SIGKILL and waits for the process to end. The host keeps the server's markers.
     pub fn kill_server(&mut self, index: usize) {
         let server = &mut self.servers[index];
         (server.process, server.is_paused, server.is_clock_frozen) = (None, false, false);
     }
 
-    /// Silences a server. With [`Emulation::tracks_unsynced_writes`], its unsynchronized writes are lost.
+    /// Silences a server. Its markers are lost, and with [`Emulation::tracks_unsynced_writes`] its unsynchronized writes.
     pub fn power_off_server(&mut self, index: usize) {
         self.servers[index].is_powered_off = true;
         self.servers[index].update_stop_state();
@@ -246,6 +255,10 @@ impl LocalCluster {
     pub fn start_server(&mut self, index: usize, disk: RestartDisk) -> Result<()> {
         self.kill_server(index);
         let was_powered_off = std::mem::take(&mut self.servers[index].is_powered_off);
+        if was_powered_off {
+            disk::remove_directory(&self.get_marker_directory(index))
+                .with_context(|| format!("cannot delete the markers of server {index}"))?;
+        }
         let (directory, snapshot) =
             (self.get_data_directory(index), self.get_snapshot_directory(index, disk.snapshot_id));
         match disk.state {
@@ -353,6 +366,7 @@ impl LocalCluster {
             .arg(self.get_data_directory(index))
             .args(options.has_gateways.then(|| format!("--gateway-listen={}", ports.get_gateway_address())))
             .args(&options.server_arguments)
+            .env("FRAMELOG_MARKER_DIRECTORY", self.get_marker_directory(index))
             .env("FRAMELOG_CLUSTER_SECRET", &self.cluster_secret)
             .env("FRAMELOG_API_KEY", &self.api_key);
         command

@@ -10,8 +10,8 @@ use std::process::{Child, Command, Stdio};
 const CLEANUP_SCRIPT: &str =
     r#"trap '' HUP INT TERM; read -r line; for attempt in 1 2 3; do rm -rf -- "$1" && break; sleep 1; done"#;
 
-/// A directory under the system's temporary directory. A shell holds the read end of a pipe from this process and
-/// removes the directory when the pipe closes: on drop, or when this process dies.
+/// A directory, by default under the system's temporary directory. A shell holds the read end of a pipe from this
+/// process and removes the directory when the pipe closes: on drop, or when this process dies.
 pub struct ScratchDirectory {
     path: PathBuf,
     cleanup_process: Child,
@@ -19,7 +19,11 @@ pub struct ScratchDirectory {
 
 impl ScratchDirectory {
     pub fn create() -> io::Result<Self> {
-        let directory = tempfile::Builder::new().prefix("framelog-").tempdir()?;
+        Self::create_in(&std::env::temp_dir())
+    }
+
+    pub fn create_in(parent: &Path) -> io::Result<Self> {
+        let directory = tempfile::Builder::new().prefix("framelog-").tempdir_in(parent)?;
         let cleanup_process = Command::new("/bin/sh")
             .args(["-c", CLEANUP_SCRIPT, "cleanup"])
             .arg(directory.path())
