@@ -21,6 +21,7 @@ mod summary;
 mod timeline;
 mod violation;
 
+pub use evaluate::freezes::{CauseCounts, FreezeCause, FreezeResult, LinkClassResult, MatchCounts};
 pub use evaluate::get_stall_limit_us;
 pub use evaluate::incidents::{Incident, Incidents};
 pub use evaluate::result::{LongStall, ShardResult};

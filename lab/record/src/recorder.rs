@@ -8,13 +8,15 @@ use serde::{Deserialize, Serialize};
 use slab::Slab;
 
 use crate::event_file::EventWriter;
-use crate::series::Interval;
+use crate::series::{Interval, push_merged};
 use crate::stream::{RoomChecker, StreamContext};
 use crate::summary::RoomSummary;
 use crate::{BackendEvent, ClientEvent, ClientInfo, CreationReply, RoomInfo, ShardRecord};
 
 /// Shorter times in which the load generator did not run are not kept.
 const MIN_HARNESS_STALL_US: u64 = 50_000;
+/// A tick of the load generator that is this late can freeze a 60 Hz game by itself.
+const MIN_HARNESS_DELAY_US: u64 = 12_000;
 
 /// An open room of a [`Recorder`]. It is invalid after `close_room`, and may then be reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -50,6 +52,7 @@ pub struct Recorder {
     writer: Option<EventWriter>,
     last_tick_us: u64,
     harness_stalls: Vec<Interval>,
+    harness_delays: Vec<Interval>,
 }
 
 impl Recorder {
@@ -69,6 +72,7 @@ impl Recorder {
             writer: None,
             last_tick_us: 0,
             harness_stalls: Vec::new(),
+            harness_delays: Vec::new(),
         }
     }
 
@@ -152,6 +156,9 @@ impl Recorder {
         if stall.get_duration_us() >= MIN_HARNESS_STALL_US {
             self.harness_stalls.push(stall);
         }
+        if lateness_us >= MIN_HARNESS_DELAY_US {
+            push_merged(&mut self.harness_delays, Interval::new(now_us.saturating_sub(lateness_us), now_us));
+        }
         if self.context.measured_time.contains(now_us) {
             self.context.totals.tick_lateness_us.record(lateness_us);
         }
@@ -181,6 +188,7 @@ impl Recorder {
             totals: self.context.totals,
             profiles: self.context.profiles,
             harness_stalls: self.harness_stalls,
+            harness_delays: self.harness_delays,
         })
     }
 }

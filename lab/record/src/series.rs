@@ -27,6 +27,10 @@ impl Interval {
         Self::new(self.start_us.max(other.start_us), self.end_us.min(other.end_us))
     }
 
+    pub fn widen(self, before_us: u64, after_us: u64) -> Self {
+        Self::new(self.start_us.saturating_sub(before_us), self.end_us.saturating_add(after_us))
+    }
+
     pub fn overlaps(self, other: Self) -> bool {
         self.intersect(other).get_duration_us() > 0
     }
@@ -49,6 +53,14 @@ impl Interval {
         parts.push(Self::new(start_us, self.end_us));
         parts.retain(|part| part.get_duration_us() > 0);
         parts
+    }
+}
+
+/// Appends `interval`, which starts no earlier than the last of `intervals`, or extends that one if they touch.
+pub(crate) fn push_merged(intervals: &mut Vec<Interval>, interval: Interval) {
+    match intervals.last_mut() {
+        Some(last) if interval.start_us <= last.end_us => last.end_us = last.end_us.max(interval.end_us),
+        _ => intervals.push(interval),
     }
 }
 

@@ -26,6 +26,8 @@ pub struct ShardRecord {
     pub(crate) profiles: Vec<(String, ProfileSamples)>,
     /// The times in which the load generator itself did not run.
     pub(crate) harness_stalls: Vec<Interval>,
+    /// The times in which it ran its games late enough to freeze them.
+    pub(crate) harness_delays: Vec<Interval>,
 }
 
 /// Results that do not depend on the fault timeline.
@@ -103,6 +105,8 @@ pub(crate) struct RoomSummary {
     pub source_runs: Vec<SourceRun>,
     /// Each change of leader: the former one, and when a client first learned of its successor.
     pub leader_changes: Vec<(SocketAddr, u64)>,
+    /// The leader that a client has learned of most recently.
+    pub last_leader: Option<SocketAddr>,
     /// Long intervals in which a player was connected and no client received a new frame.
     pub stalls: Vec<Interval>,
     /// Like `stalls`, but two are one if no input sent after the first was confirmed before the second.

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 use std::ops::Range;
 
-use framelog_scenario::{Expectation, FaultOccurrence, FaultPlan};
+use framelog_scenario::{Expectation, FaultOccurrence, FaultPlan, NoiseEvent};
 use serde::{Deserialize, Serialize};
 
 use crate::series::Interval;
@@ -16,6 +16,9 @@ pub struct Timeline {
     pub servers: Vec<ServerRecord>,
     /// One record for each injection: each repeat and each batch has its own.
     pub faults: Vec<FaultRecord>,
+    /// The pauses and slow syncs that are no faults, in the order of their start.
+    #[serde(default)]
+    pub noise: Vec<NoiseEvent>,
     /// A bound on the difference between the clocks of the fault injector and the load generators.
     pub clock_tolerance_us: u64,
     /// Failures that only the harness can see, such as a violated simulator invariant. Any of them fails the run.
@@ -40,6 +43,7 @@ impl Timeline {
         Self {
             servers,
             faults: plan.get_occurrences().iter().cloned().map(FaultRecord::from).collect(),
+            noise: plan.get_noise_events().to_vec(),
             ..Self::default()
         }
     }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
 use framelog_record::{Report, Timeline, write_run_files};
-use framelog_scenario::{DiskState, FaultKind, Scenario, Size};
+use framelog_scenario::{DiskState, FaultKind, Noise, Scenario, Size};
 
 use crate::child_process::get_allowed_cpus;
 use crate::fault_injector::FaultInjector;
@@ -101,6 +101,10 @@ pub fn run_scenario_on_external_cluster(
     ensure!(
         options.scenario.faults.is_empty() || cluster.timeline_path.is_some(),
         "`faults` cannot be injected into a separately started cluster; inject them yourself and pass --timeline"
+    );
+    ensure!(
+        options.scenario.noise == Noise::default(),
+        "`noise` cannot be injected into a separately started cluster; remove that table from the scenario"
     );
     let address = *cluster.api_addresses.first().context("no API address is given")?;
     let status = ApiClient::new(address, &cluster.api_key).fetch_status();

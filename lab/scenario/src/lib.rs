@@ -24,8 +24,8 @@ pub use environment::{
     SizeName, Sizes, Spike, SpikeMode,
 };
 pub use fault_plan::{
-    CpuQuota, FaultAction, FaultOccurrence, FaultPlan, Impairment, Impairments, PacketEffect, Remote, RemoteSet,
-    RestartDisk, ServerAction,
+    CpuQuota, FaultAction, FaultOccurrence, FaultPlan, Impairment, Impairments, Noise, NoiseEvent, NoiseKind,
+    NoiseSource, PacketEffect, Remote, RemoteSet, RestartDisk, ServerAction,
 };
 pub use faults::{DiskState, Errno, Expectation, Fault, FaultDirection, FaultKind, FaultPeer, FaultTarget};
 pub use link::{Delivery, Direction, IP_UDP_HEADER_BYTES, Link};

@@ -6,8 +6,8 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Behavior, ClientEvent, ClientSettings, Fault, Infrastructure, Pass, Profile, RandomStream, RoomClass, Rooms, Size,
-    SizeName, Sizes, convert_s_to_us,
+    Behavior, ClientEvent, ClientSettings, Fault, Infrastructure, Noise, Pass, Profile, RandomStream, RoomClass, Rooms,
+    Size, SizeName, Sizes, convert_s_to_us,
 };
 
 pub const SCHEMA_VERSION: u32 = 1;
@@ -42,6 +42,8 @@ pub struct Scenario {
     pub size: Sizes,
     #[serde(default)]
     pub infrastructure: Infrastructure,
+    #[serde(default)]
+    pub noise: Noise,
     #[serde(default)]
     pub client: ClientSettings,
     #[serde(default)]

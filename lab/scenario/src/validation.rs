@@ -91,6 +91,11 @@ impl Scenario {
         validate_size(&Table::new("size.single_machine"), &self.size.single_machine)?;
         self.size.cluster.iter().try_for_each(|size| validate_size(&Table::new("size.cluster"), size))?;
         self.validate_infrastructure()?;
+        for (name, source) in [("noise.pause", &self.noise.pause), ("noise.slow_sync", &self.noise.slow_sync)] {
+            let (table, Some(source)) = (Table::new(name), source) else { continue };
+            table.check_interval("interval_s", &source.interval_s)?;
+            table.check_duration("duration_ms", &source.duration_ms)?;
+        }
         self.validate_client()?;
         self.validate_rooms()?;
         for (name, profile) in &self.profiles {

@@ -1,6 +1,7 @@
 //! The part of the checker that runs once the fault timeline is known: it turns room summaries into a shard result.
 
 mod disturbances;
+pub(crate) mod freezes;
 pub(crate) mod incidents;
 mod liveness;
 mod minority;
@@ -13,6 +14,7 @@ use framelog_scenario::Scenario;
 
 use self::disturbances::DisturbanceMeter;
 pub use self::disturbances::get_stall_limit_us;
+use self::freezes::FreezeMeter;
 use self::liveness::{LivenessChecker, MatchOutcome};
 use self::minority::MinorityChecker;
 use self::result::{ShardResult, TickCounts};
@@ -48,6 +50,7 @@ impl ShardRecord {
                 plan: &plan,
                 timeline,
                 harness_stalls: &self.harness_stalls,
+                harness_delays: &self.harness_delays,
                 room,
                 windows,
                 result: &mut result,
@@ -63,6 +66,7 @@ struct RoomEvaluator<'a> {
     plan: &'a Plan,
     timeline: &'a Timeline,
     harness_stalls: &'a [Interval],
+    harness_delays: &'a [Interval],
     room: &'a RoomSummary,
     windows: &'a RoomWindows<'a>,
     result: &'a mut ShardResult,
@@ -92,8 +96,10 @@ impl RoomEvaluator<'_> {
         }
         let counted_times =
             self.plan.measured_time.subtract(windows.select_fault_windows(|fault| fault.allows_pause()));
-        let mut reference = reference::run_reference(self.scenario, room, &counted_times);
-        for (player, reference) in room.clients.iter().zip(&mut reference).filter(|(client, _)| client.is_measured) {
+        let reference = reference::run_reference(scenario, room, self.plan.measured_time, &counted_times);
+        FreezeMeter::new(scenario, timeline, self.harness_delays, room, &reference)
+            .measure_match(self.plan.measured_time, self.result);
+        for (player, reference) in room.clients.iter().zip(&reference).filter(|(client, _)| client.is_measured) {
             let profile = self.result.profiles.entry(player.info.profile.clone()).or_default();
             profile.player_count += 1;
             profile.online_us += get_overlap_us(&player.online, &[self.plan.measured_time]);

@@ -8,7 +8,7 @@ use framelog_scenario::{Direction, Link, RoomPlan, Scenario, convert_ms_to_us};
 
 use super::result::TickCounts;
 use crate::Role;
-use crate::series::Interval;
+use crate::series::{Interval, push_merged};
 use crate::summary::{ClientSummary, RoomSummary};
 
 /// The size of every reference packet. It is small, so that a thin link does not make the reference easier to match.
@@ -23,6 +23,11 @@ pub(super) struct ReferenceResult {
     pub ticks: TickCounts,
     /// The gap after each rebind, less the time in which the link itself was impaired.
     pub rebind_gaps_us: Vec<u64>,
+    /// The sorted, disjoint times in which the prediction window was full.
+    pub freezes: Vec<Interval>,
+    /// For each direction, the packets whose data took over half a tick longer than the fastest. Each interval begins
+    /// when the packet is sent, and lasts as long as that added delay.
+    pub link_delays: [Vec<Interval>; 2],
 }
 
 struct Player<'a> {
@@ -43,18 +48,17 @@ impl Player<'_> {
     }
 }
 
-/// Returns one result for each of the room's clients. Frames count if they are sampled in `counted_times`.
+/// Returns one result for each of the room's clients. It runs in `measured_time`, and frames count toward
+/// [`ReferenceResult::ticks`] if they are sampled in `counted_times`.
 pub(super) fn run_reference(
     scenario: &Scenario,
     room: &RoomSummary,
+    measured_time: Interval,
     counted_times: &[Interval],
 ) -> Vec<ReferenceResult> {
     let mut results = vec![ReferenceResult::default(); room.clients.len()];
-    let (Some(play_time), Some(first), Some(last)) = (room.play_time, counted_times.first(), counted_times.last())
-    else {
-        return results;
-    };
-    let (time, period_us) = (play_time.intersect(Interval::new(first.start_us, last.end_us)), room.get_period_us());
+    let Some(play_time) = room.play_time else { return results };
+    let (time, period_us) = (play_time.intersect(measured_time), room.get_period_us());
     let sample_times_us: Vec<u64> = (time.start_us..time.end_us + RUN_OUT_US).step_by(period_us as usize).collect();
     let plan = RoomPlan::new(scenario, room.info.arrival);
     let mut players = Vec::new();
@@ -63,6 +67,8 @@ pub(super) fn run_reference(
         let Some(mut link) = plan.clients.get(seat).map(|client| Link::new(scenario, client)) else { continue };
         results[client_index].rebind_gaps_us = measure_rebind_gaps(summary, &link, counted_times);
         let input_arrivals_us = transmit_cumulative(&mut link, Direction::Uplink, &sample_times_us);
+        results[client_index].link_delays[Direction::Uplink as usize] =
+            list_link_delays(&sample_times_us, &input_arrivals_us, period_us);
         players.push(Player { client_index, summary, link, input_arrivals_us });
     }
 
@@ -89,9 +95,13 @@ pub(super) fn run_reference(
         u64::from(scenario.client.prediction_window_frames + scenario.client.input_delay_frames) * period_us;
     for player in &mut players {
         let frame_arrivals_us = transmit_cumulative(&mut player.link, Direction::Downlink, &send_times_us);
-        let ticks = &mut results[player.client_index].ticks;
+        let ReferenceResult { ticks, freezes, link_delays, .. } = &mut results[player.client_index];
+        link_delays[Direction::Downlink as usize] = list_link_delays(&send_times_us, &frame_arrivals_us, period_us);
         for (frame, (&sampled_us, &packet_index)) in sample_times_us.iter().zip(&packet_indices).enumerate() {
             let received_us = frame_arrivals_us[packet_index];
+            if received_us - sampled_us > freeze_latency_us {
+                push_merged(freezes, Interval::new(sampled_us + freeze_latency_us, received_us));
+            }
             // As for real players, a frame does not count if an absence begins before it arrives.
             if player.find_online_interval(sampled_us).is_some_and(|online| received_us <= online.end_us)
                 && counted_times.iter().any(|time| time.contains(sampled_us))
@@ -115,6 +125,13 @@ fn transmit_cumulative(link: &mut Link, direction: Direction, send_times_us: &[u
         arrivals_us[index - 1] = arrivals_us[index - 1].min(arrivals_us[index]);
     }
     arrivals_us
+}
+
+fn list_link_delays(send_times_us: &[u64], arrivals_us: &[u64], period_us: u64) -> Vec<Interval> {
+    let packets = || send_times_us.iter().zip(arrivals_us);
+    let min_delay_us = packets().map(|(sent_us, arrival_us)| arrival_us - sent_us).min().unwrap_or(0);
+    let delays = packets().map(|(&sent_us, arrival_us)| Interval::new(sent_us, arrival_us - min_delay_us));
+    delays.filter(|delay| delay.get_duration_us() > period_us / 2).collect()
 }
 
 fn measure_rebind_gaps(summary: &ClientSummary, link: &Link, counted_times: &[Interval]) -> Vec<u64> {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use super::freezes::{FreezeResult, MatchCounts};
 use crate::histogram::Histogram;
 use crate::merge::{Merge, merge_fields};
 use crate::summary::{ProfileSamples, StreamTotals};
@@ -24,6 +25,7 @@ pub struct ShardResult {
     /// One element for each second of the run.
     pub(crate) load: Vec<LoadSample>,
     pub(crate) stalls: StallResult,
+    pub(crate) freezes: FreezeResult,
     /// From a creation request until its answer, outside `pause` and `abort` windows.
     pub(crate) creation_us: Histogram,
     /// Each player's longest run of missed inputs.
@@ -47,6 +49,7 @@ merge_fields!(ShardResult {
     rooms,
     load,
     stalls,
+    freezes,
     creation_us,
     missed_run_us,
     harness_stall_us,
@@ -166,6 +169,8 @@ pub(crate) struct ProfileResult {
     /// Outside `pause` and `abort` windows.
     pub ticks: TickCounts,
     pub reference_ticks: TickCounts,
+    /// The matches with a player of this profile, judged by those players alone.
+    pub matches: MatchCounts,
     pub catch_up_us: Histogram,
 }
 
@@ -176,6 +181,7 @@ merge_fields!(ProfileResult {
     changed_missed_count,
     ticks,
     reference_ticks,
+    matches,
     catch_up_us
 });
 

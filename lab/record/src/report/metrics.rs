@@ -154,6 +154,7 @@ pub(super) fn compute_profile_metrics(profile: &ProfileResult) -> Metrics {
     metrics.insert_catch_up(&profile.catch_up_us);
     insert_player_metrics(&mut metrics, profile);
     insert_multiples(&mut metrics, MULTIPLE_NAMES, profile, REFERENCE_ALLOWANCE);
+    metrics.insert_max("clean_match_share", profile.matches.get_clean_share());
     metrics
 }
 
@@ -168,6 +169,13 @@ pub(super) fn compute_run_metrics(plan: &Plan, size: &Size, timeline: &Timeline,
     }
     insert_player_metrics(&mut metrics, &mix);
     insert_multiples(&mut metrics, ["mix_freeze_vs_reference", "mix_missed_vs_reference"], &mix, 0.0);
+    let (all_links, clean_links) = (&result.freezes.all_links, &result.freezes.clean_links);
+    metrics.insert_max("clean_match_share", all_links.matches.get_clean_share());
+    metrics.insert_max("clean_link_match_share", clean_links.matches.get_clean_share());
+    metrics.insert_count("observed_matches", all_links.matches.total_count);
+    let observed_mean_us = divide(result.freezes.observed_us, all_links.matches.total_count);
+    metrics.insert_max("observed_match_mean_s", observed_mean_us.map(|mean_us| mean_us / 1e6));
+    metrics.insert_count("excess_freezes", all_links.count_excess_freezes());
     metrics.insert_max("probe_freeze_share_max", probe.ticks.get_freeze_share());
     metrics.insert_max("probe_missed_share_max", probe.ticks.get_missed_share());
     metrics.insert_ms("probe_latency_p50_ms", probe.latency_us.get_percentile(50));

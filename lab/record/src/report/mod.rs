@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 pub use self::metrics::Metrics;
 use self::metrics::{compute_disturbance_metrics, compute_profile_metrics, compute_run_metrics};
 use crate::plan::Plan;
-use crate::{Expectation, ShardResult, Timeline, ViolationKind, ViolationList};
+use crate::{Expectation, FreezeResult, ShardResult, Timeline, ViolationKind, ViolationList};
 
 /// A run is void as a speed measurement if the load generator's ticks are later than this at p99.
 const MAX_TICK_LATENESS_MS: f64 = 2.0;
@@ -43,6 +43,9 @@ pub struct Report {
     pub faults: Vec<DisturbanceReport>,
     pub client_events: Vec<DisturbanceReport>,
     pub profiles: BTreeMap<String, Metrics>,
+    /// The freezes and missed inputs by cause.
+    #[serde(default)]
+    pub freezes: FreezeResult,
     /// Where and when the longest stalls of at least 100 ms happened.
     #[serde(default)]
     pub longest_stalls: Vec<String>,
@@ -177,6 +180,7 @@ impl Report {
             faults,
             client_events,
             profiles,
+            freezes: result.freezes,
             longest_stalls: Vec::from_iter(
                 result.stalls.longest.0.iter().take(MAX_DESCRIBED_STALL_COUNT).map(|stall| stall.description.clone()),
             ),

@@ -3,11 +3,15 @@
 use std::fmt::{self, Display, Formatter};
 
 use super::{DisturbanceReport, Metrics, MissedLimit, Report};
-use crate::ViolationKind;
+use crate::{CauseCounts, FreezeResult, ViolationKind};
 
 const LINE_WIDTH: usize = 116;
 
-const SECTIONS: [(&str, &[&str]); 5] = [
+const SECTIONS: [(&str, &[&str]); 6] = [
+    (
+        "Matches",
+        &["clean_match_share", "clean_link_match_share", "excess_freezes", "observed_matches", "observed_match_mean_s"],
+    ),
     (
         "Rooms",
         &[
@@ -69,8 +73,9 @@ const SECTIONS: [(&str, &[&str]); 5] = [
 ];
 
 /// The heading, the metric and the scale of each column of the profile table.
-const PROFILE_COLUMNS: [(&str, &str, f64); 10] = [
+const PROFILE_COLUMNS: [(&str, &str, f64); 11] = [
     ("players", "players", 1.0),
+    ("clean %", "clean_match_share", 100.0),
     ("freeze %", "freeze_share", 100.0),
     ("delayed %", "delayed_input_share", 100.0),
     ("reference", "reference_freeze_share", 100.0),
@@ -119,6 +124,24 @@ fn write_profile_row(formatter: &mut Formatter, name: &str, metrics: &Metrics) -
     writeln!(formatter)
 }
 
+impl Display for FreezeResult {
+    fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
+        for (heading, result) in [("Causes, all links", &self.all_links), ("Causes, clean links", &self.clean_links)] {
+            if !result.causes.is_empty() {
+                writeln!(formatter, "{heading:<21}      matches      freezes frozen ticks missed ticks")?;
+            }
+            for (cause, counts) in &result.causes {
+                let CauseCounts { match_count, freeze_count, frozen_tick_count, missed_tick_count } = counts;
+                write!(formatter, "  {:<19}", cause.to_string())?;
+                let row = [match_count, freeze_count, frozen_tick_count, missed_tick_count];
+                row.iter().try_for_each(|count| write!(formatter, "{count:>13}"))?;
+                writeln!(formatter)?;
+            }
+        }
+        self.longest.iter().try_for_each(|freeze| writeln!(formatter, "Freeze: {}", freeze.description))
+    }
+}
+
 impl Display for DisturbanceReport {
     fn fmt(&self, formatter: &mut Formatter) -> fmt::Result {
         let (kind, at_s) = (&self.kind, self.at_s);
@@ -153,6 +176,7 @@ impl Display for Report {
         PROFILE_COLUMNS.iter().try_for_each(|(heading, ..)| write!(formatter, "{heading:>13}"))?;
         writeln!(formatter)?;
         self.profiles.iter().try_for_each(|(name, metrics)| write_profile_row(formatter, name, metrics))?;
+        self.freezes.fmt(formatter)?;
         self.client_events.iter().chain(&self.faults).try_for_each(|report| report.fmt(formatter))?;
         write_section(formatter, "Violations", select_figures(ViolationKind::TABLE.map(|(_, name)| name).into()))?;
         for (kind, name) in ViolationKind::TABLE {

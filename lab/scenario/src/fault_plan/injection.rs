@@ -139,10 +139,7 @@ impl FaultPlan {
                 self.servers[server].disk_errors.push((occurrence, restart));
             }
             FaultKind::Pause { freeze_monotonic_clock } if is_running => {
-                if self.servers[server].pauses.is_empty() {
-                    self.emit_action(server, ServerAction::Pause { freeze_monotonic_clock: *freeze_monotonic_clock });
-                }
-                self.servers[server].pauses.push(occurrence);
+                self.begin_pause(server, occurrence, *freeze_monotonic_clock);
                 self.open_effect_counts[occurrence] += 1;
                 self.schedule_step(heal_us, Step::EndPause { server, occurrence });
             }

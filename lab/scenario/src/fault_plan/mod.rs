@@ -7,12 +7,14 @@
 mod action;
 mod impairments;
 mod injection;
+mod noise;
 mod traffic;
 
 use std::collections::{BTreeMap, VecDeque};
 
 pub use action::{FaultAction, FaultOccurrence, RestartDisk, ServerAction};
 pub use impairments::{CpuQuota, Impairment, Impairments, PacketEffect, Remote, RemoteSet};
+pub use noise::{Noise, NoiseEvent, NoiseKind, NoiseSource};
 use traffic::ClientTraffic;
 
 use crate::{DiskState, Fault, FaultKind, RandomStream, Scenario, Size};
@@ -29,6 +31,8 @@ enum Step {
     EndPause { server: usize, occurrence: usize },
     EndGrace { server: usize, start_count: u32 },
     Start { server: usize, disk: RestartDisk },
+    BeginNoise { kind: NoiseKind, server: usize, duration_us: u64 },
+    EndNoise { event_index: usize },
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -100,6 +104,7 @@ pub struct FaultPlan {
     occurrences: Vec<FaultOccurrence>,
     /// For each occurrence, how many of its effects have yet to end.
     open_effect_counts: Vec<usize>,
+    noise_events: Vec<NoiseEvent>,
 }
 
 impl FaultPlan {
@@ -123,6 +128,7 @@ impl FaultPlan {
             changed_servers: Vec::new(),
             occurrences: Vec::new(),
             open_effect_counts: Vec::new(),
+            noise_events: Vec::new(),
         };
         let mut snapshot_id = 0;
         for (fault_index, fault) in scenario.faults.iter().enumerate() {
@@ -139,6 +145,7 @@ impl FaultPlan {
                 time_us += fault.repeat_interval_s.as_ref().map_or(0, |gap| gap.sample_s_as_us(&mut plan.stream));
             }
         }
+        plan.schedule_noise(scenario);
         plan
     }
 
@@ -238,17 +245,11 @@ impl FaultPlan {
                 }
             }
             Step::RemoveImpairment { server, occurrence } => {
-                let state = &mut self.servers[server];
-                state.impairments.retain(|(owner, _)| *owner != occurrence);
-                state.disk_errors.retain(|(owner, _)| *owner != occurrence);
-                self.emit_impairments(server);
+                self.remove_impairments(server, occurrence);
                 self.close_effect(now_us, occurrence);
             }
             Step::EndPause { server, occurrence } => {
-                if self.servers[server].pauses == [occurrence] {
-                    self.emit_action(server, ServerAction::Resume);
-                }
-                self.servers[server].pauses.retain(|owner| *owner != occurrence);
+                self.end_pause(server, occurrence);
                 self.close_effect(now_us, occurrence);
             }
             Step::EndGrace { server, start_count } => {
@@ -258,6 +259,31 @@ impl FaultPlan {
                 }
             }
             Step::Start { server, disk } => self.start_server(now_us, server, disk),
+            Step::BeginNoise { kind, server, duration_us } => self.begin_noise(now_us, kind, server, duration_us),
+            Step::EndNoise { event_index } => self.end_noise(now_us, event_index),
+        }
+    }
+
+    fn remove_impairments(&mut self, server: usize, occurrence: usize) {
+        let state = &mut self.servers[server];
+        state.impairments.retain(|(owner, _)| *owner != occurrence);
+        state.disk_errors.retain(|(owner, _)| *owner != occurrence);
+        self.emit_impairments(server);
+    }
+
+    fn begin_pause(&mut self, server: usize, occurrence: usize, freeze_monotonic_clock: bool) {
+        if self.servers[server].pauses.is_empty() {
+            self.emit_action(server, ServerAction::Pause { freeze_monotonic_clock });
+        }
+        self.servers[server].pauses.push(occurrence);
+    }
+
+    fn end_pause(&mut self, server: usize, occurrence: usize) {
+        let pauses = &mut self.servers[server].pauses;
+        let was_paused = !pauses.is_empty();
+        pauses.retain(|owner| *owner != occurrence);
+        if was_paused && pauses.is_empty() {
+            self.emit_action(server, ServerAction::Resume);
         }
     }
 

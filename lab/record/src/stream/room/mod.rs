@@ -72,8 +72,6 @@ pub(crate) struct RoomChecker {
     recent_receipts: [Receipt; RECENT_FRAME_COUNT],
     /// For the same frames of a probe room, the seats whose input or marker differs from the previous frame's.
     recent_change_masks: [u16; RECENT_FRAME_COUNT],
-    /// The leader that a client has learned of most recently.
-    leader: Option<SocketAddr>,
     min_stall_us: u64,
     /// When the newest confirmed input was sent. A frame without inputs counts with the time of its receipt.
     newest_input_sent_us: u64,
@@ -100,6 +98,7 @@ impl RoomChecker {
             final_frame_count: None,
             source_runs: Vec::new(),
             leader_changes: Vec::new(),
+            last_leader: None,
             stalls: Vec::new(),
             pauses: Vec::new(),
             clients: Vec::new(),
@@ -113,7 +112,6 @@ impl RoomChecker {
             acknowledgements: Acknowledgements::default(),
             recent_receipts: [Receipt { frame: u32::MAX, received_us: 0, sent_us: None }; RECENT_FRAME_COUNT],
             recent_change_masks: [0; RECENT_FRAME_COUNT],
-            leader: None,
             min_stall_us: MIN_STALL_US.max(3 * summary.get_period_us()),
             newest_input_sent_us: 0,
             waiting_since_us: None,
@@ -312,8 +310,10 @@ impl RoomChecker {
             ClientEvent::PacketDelayed { lateness_us } => player.handle_delayed_arrival(now_us, lateness_us),
             ClientEvent::LeaderChanged { address } => {
                 // A client that missed a change reports it again later.
-                let is_current = client.leader.replace(address) == self.leader;
-                if is_current && let Some(former) = self.leader.replace(address).filter(|&former| former != address) {
+                let is_current = client.leader.replace(address) == self.summary.last_leader;
+                if is_current
+                    && let Some(former) = self.summary.last_leader.replace(address).filter(|&former| former != address)
+                {
                     self.summary.leader_changes.push((former, now_us));
                 }
             }
