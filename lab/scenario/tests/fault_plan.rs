@@ -1,14 +1,15 @@
 //! The expansion of `faults` into actions and a timeline.
 
 use framelog_scenario::{
-    DiskState, FaultDirection, FaultPlan, RandomStream, Remote, RestartDisk, Scenario, ServerAction, SizeName,
+    DiskState, FaultDirection, FaultPlan, Noise, NoiseSource, RandomStream, Remote, RestartDisk, Scenario,
+    ServerAction, SizeName,
 };
 
 const SECOND_US: u64 = 1_000_000;
 const START: ServerAction = ServerAction::Start { disk: RestartDisk { state: DiskState::Intact, snapshot_id: 0 } };
 
 /// Six servers and one spare in three zones, with 20 s of measured time and no warm-up.
-fn create_plan(faults: &str) -> FaultPlan {
+fn create_scenario(faults: &str) -> Scenario {
     let text = format!(
         r#"
         schema_version = 1
@@ -22,7 +23,11 @@ fn create_plan(faults: &str) -> FaultPlan {
         faults = [{faults}]
         "#
     );
-    let scenario = Scenario::parse(&text).unwrap();
+    Scenario::parse(&text).unwrap()
+}
+
+fn create_plan(faults: &str) -> FaultPlan {
+    let scenario = create_scenario(faults);
     FaultPlan::new(&scenario, &scenario.get_size(SizeName::SingleMachine))
 }
 
@@ -126,4 +131,29 @@ fn an_exit_is_planned_only_while_a_disk_error_lasts() {
     assert!(collect_actions(&mut plan, 4, 7).contains(&(6000, 0, START)));
     assert!(!plan.handle_server_exit(7 * SECOND_US, 0));
     assert_eq!(collect_actions(&mut plan, 7, 30), [(8000, 0, START)]);
+}
+
+#[test]
+fn noise_is_no_fault_and_yields_to_one() {
+    let mut scenario = create_scenario(
+        r#"{ at_s = 1, kind = "pause", target = "zone:0", duration_s = 10 },
+           { at_s = 1, kind = "slow_disk", target = "zone:0", fsync_ms = 5000, duration_s = 10 }"#,
+    );
+    let source = NoiseSource { interval_s: 8.0.into(), duration_ms: 50.0.into() };
+    scenario.noise = Noise { pause: Some(source.clone()), slow_sync: Some(source) };
+    let mut plan = FaultPlan::new(&scenario, &scenario.get_size(SizeName::SingleMachine));
+    let actions = collect_actions(&mut plan, 0, 9);
+    let describe_actions = |expected_server| {
+        let actions = actions.iter().filter(|(time_ms, server, _)| *time_ms >= 8000 && *server == expected_server);
+        Vec::from_iter(actions.map(|(time_ms, _, action)| match action {
+            ServerAction::SetImpairments(impairments) => {
+                format!("{time_ms} sync {:?}", impairments.get_fsync_ms().map(|fsync_ms| fsync_ms.get_mean()))
+            }
+            ServerAction::Pause { .. } => format!("{time_ms} pause"),
+            action => format!("{time_ms} {action:?}"),
+        }))
+    };
+    assert_eq!(describe_actions(1), ["8000 pause", "8000 sync Some(50.0)", "8050 Resume", "8050 sync None"]);
+    assert_eq!(describe_actions(0), ["8000 sync Some(5000.0)", "8050 sync Some(5000.0)"]);
+    assert_eq!((plan.get_occurrences().len(), plan.get_noise_events().len()), (2, 12));
 }

@@ -1,7 +1,9 @@
-//! P9 for distant players and spectators with large frames. The simulator's tests have the same cases on virtual time.
+//! Stalls of distant clients with large frames, and freezes on noisy machines. The simulator's tests have the same cases on
+//! virtual time.
 
+use framelog_record::FreezeCause;
 use framelog_runner::{RunOptions, run_scenario};
-use framelog_scenario::Scenario;
+use framelog_scenario::{Noise, NoiseSource, Scenario};
 
 use crate::support::{PROGRAM, assert_all_matches_completed, build_scenario_text};
 
@@ -22,5 +24,25 @@ fn no_fault_of_one_server_stalls_a_distant_client_for_over_300_ms() {
         scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 200.0.into();
         scenario.pass.gate.insert("stall_max_ms".into(), 300.0);
         assert_all_matches_completed(&run_scenario(&RunOptions::new(PROGRAM, scenario), |_| {}).unwrap());
+    }
+}
+
+#[test]
+#[ignore = "a freeze of one tick fails it, which needs an idle machine"]
+fn timed_noise_on_all_servers_freezes_matches_that_are_otherwise_clean() {
+    let source = || Some(NoiseSource { interval_s: 3.5.into(), duration_ms: 280.0.into() });
+    for (noise, expected_causes) in [
+        (Noise::default(), &[][..]),
+        // The servers do not wake at the same instant, so one may suspect another.
+        (Noise { pause: source(), slow_sync: None }, &[FreezeCause::ServerPause, FreezeCause::LeaderChange]),
+        (Noise { pause: None, slow_sync: source() }, &[FreezeCause::SlowSync, FreezeCause::LeaderChange]),
+    ] {
+        let mut scenario = Scenario::parse(&build_scenario_text("servers = 3", 3.0, "")).unwrap();
+        (scenario.noise, scenario.client.prediction_window_frames) = (noise, 10);
+        let report = run_scenario(&RunOptions::new(PROGRAM, scenario), |_| {}).unwrap();
+        let expected_share = if expected_causes.is_empty() { 1.0 } else { 0.0 };
+        assert_eq!(report.metrics.get("clean_match_share"), Some(expected_share), "{report}");
+        let mut causes = report.freezes.all_links.causes.iter().filter(|(_, counts)| counts.freeze_count > 0);
+        assert!(causes.all(|(cause, _)| !cause.is_excess() || expected_causes.contains(cause)), "{report}");
     }
 }

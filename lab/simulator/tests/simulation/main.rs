@@ -5,6 +5,7 @@ mod creation;
 mod determinism;
 mod failover;
 mod flapping_links;
+mod freezes;
 mod gray_failures;
 mod history;
 mod leader_preferences;

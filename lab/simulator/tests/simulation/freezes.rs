@@ -1,0 +1,57 @@
+//! The report finds the freezes that the whole system has after a planted cause, and names that cause.
+
+use framelog_record::FreezeCause;
+use framelog_scenario::{NoiseSource, Scenario};
+use framelog_simulator::{RunOptions, run_scenario};
+
+use crate::{create_scenario, get_metric, simulate_scenario};
+
+/// A window of 2 frames covers the round trip of 20 ms and little more.
+fn create_tight_scenario(faults: &str) -> Scenario {
+    let mut scenario = create_scenario(3, 6, faults);
+    scenario.client.prediction_window_frames = 2;
+    scenario
+}
+
+#[track_caller]
+fn assert_freeze_cause(scenario: &Scenario, expected_cause: FreezeCause) {
+    let report = run_scenario(scenario, &RunOptions::default(), |_, _| {}).unwrap().report;
+    let causes = report.freezes.clean_links.causes.iter().filter(|(_, counts)| counts.freeze_count > 0);
+    assert_eq!(Vec::from_iter(causes.map(|(cause, _)| *cause)), [expected_cause], "{report}");
+    assert!(report.metrics.get("clean_link_match_share").unwrap() < 1.0, "{report}");
+}
+
+#[test]
+fn every_match_is_clean_without_a_planted_cause() {
+    let outcome = simulate_scenario(&create_tight_scenario(""));
+    assert_eq!([get_metric(&outcome, "clean_match_share"), get_metric(&outcome, "observed_matches")], [1.0, 8.0]);
+}
+
+#[test]
+fn a_failover_freezes_by_a_leader_change() {
+    let mut scenario = create_tight_scenario("{ at_s = 3, kind = 'power_loss', target = 'busiest' }");
+    // Between nearby zones, a failover takes too little time to freeze a game for a whole tick.
+    (scenario.infrastructure.inter_zone_rtt_ms, scenario.client.prediction_window_frames) = (15.0.into(), 3);
+    assert_freeze_cause(&scenario, FreezeCause::LeaderChange);
+}
+
+#[test]
+fn a_pause_of_all_servers_freezes_by_a_server_pause() {
+    let mut scenario = create_tight_scenario("");
+    scenario.noise.pause = Some(NoiseSource { interval_s: 5.0.into(), duration_ms: 100.0.into() });
+    assert_freeze_cause(&scenario, FreezeCause::ServerPause);
+}
+
+#[test]
+fn a_slow_sync_on_all_servers_freezes_by_a_slow_sync() {
+    let mut scenario = create_tight_scenario("");
+    scenario.noise.slow_sync = Some(NoiseSource { interval_s: 5.0.into(), duration_ms: 100.0.into() });
+    assert_freeze_cause(&scenario, FreezeCause::SlowSync);
+}
+
+#[test]
+fn a_silent_quit_freezes_by_another_player() {
+    let mut scenario = create_tight_scenario("");
+    (scenario.rooms.quit_probability, scenario.rooms.silent_quit_fraction) = (0.5, 1.0);
+    assert_freeze_cause(&scenario, FreezeCause::OtherPlayer);
+}
