@@ -11,7 +11,7 @@ death or deploy stopped them.
 | `crash-loop.toml` | 2,204 | 67 | 68 |
 | `partial-partition.toml` | 12,054 | 67 | 67 |
 
-**Choice.** One predicate, in `crates/node/src/node/redundancy.rs`: a copy counts while it syncs recent entries and could
+**Choice.** One predicate, in `crates/replica-manager/src/redundancy.rs`: a copy counts while it syncs recent entries and could
 form a majority with each of the other two. The leader already had the acknowledgements and its own two links. It lacked the
 link between its followers, so a node now tells its peers whom it suspects. In a healthy cluster that sends nothing.
 

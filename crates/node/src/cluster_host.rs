@@ -4,16 +4,16 @@ use std::net::SocketAddr;
 
 use framelog_cluster::LocalRoom;
 use framelog_file_queue::{ChunkStream, FileQueue};
+use framelog_peer::PeerMessage;
 use framelog_protocol::{
     BootId, Control, ControlError, Creation, Entry, Grant, History, Member, MemberId, RoomId, RoomSettings,
     ServerAddress,
 };
 use framelog_replication::Replica;
 use framelog_room::Room;
+use framelog_room_store::HistoryStore;
 
 use crate::context::Context;
-use crate::history::HistoryStore;
-use crate::peer_message::PeerMessage;
 use crate::room_table::RoomTable;
 
 /// A room that has had no leader for longer is not just changing it.
@@ -95,20 +95,13 @@ impl framelog_cluster::Host for ClusterHost<'_> {
     }
 
     fn end_room(&mut self, room_id: RoomId) {
-        if let Some(index) = self.rooms.find_index(room_id)
-            && let Some(slot) = self.rooms.get_slot(index)
-        {
-            slot.room.end(&mut self.context.get_host(room_id));
-            self.rooms.mark_pending(index);
-        }
+        self.rooms.apply_event(room_id, self.context, |room, host| room.end(host));
     }
 
     fn control_room(&mut self, room_id: RoomId, control: &Control) -> Result<Option<u32>, ControlError> {
-        let Some(index) = self.rooms.find_index(room_id) else { return Ok(None) };
-        let Some(slot) = self.rooms.get_slot(index) else { return Ok(None) };
-        let result = slot.room.handle_control(control, &mut self.context.get_host(room_id));
-        self.rooms.mark_pending(index);
-        result
+        self.rooms
+            .apply_event(room_id, self.context, |room, host| room.handle_control(control, host))
+            .unwrap_or(Ok(None))
     }
 
     fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream> {
@@ -138,11 +131,7 @@ impl framelog_cluster::PlacementHost for ClusterHost<'_> {
     }
 
     fn can_accept_rooms(&self) -> bool {
-        let Context { now_us, health, .. } = &*self.context;
-        !(health.is_overloaded(*now_us)
-            || health.has_hung_disk()
-            || health.is_low_on_disk_space
-            || health.has_unusable_address)
+        self.context.health.can_accept_rooms(self.context.now_us)
     }
 }
 

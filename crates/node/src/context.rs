@@ -4,25 +4,23 @@ mod append_batches;
 mod client_queue;
 
 use framelog_file_queue::FileQueue;
+use framelog_peer::{FailureDetector, Health, PeerMessage, PeerTransport};
 use framelog_protocol::{BootId, BootstrapAddress, DatagramQueue, KeyRing, Member, MemberId, Receipt, RoomId};
-use framelog_replication::ShortAppend;
+use framelog_replica_manager::{NodeView, RepairMessage};
+use framelog_replication::{Replica, ShortAppend};
 use framelog_room::{RoomCounters, SnapshotMemory, TrafficClass, TrafficContent};
+use framelog_room_store::{HistoryStore, WalBatches};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::append_batches::AppendBatches;
 use self::client_queue::ClientQueue;
-use crate::failure_detector::FailureDetector;
 use crate::fair_budget::FairBudget;
-use crate::health::Health;
 use crate::outage_detector::OutageDetector;
-use crate::peer_message::PeerMessage;
-use crate::peer_transport::PeerTransport;
-use crate::room_table::SlotIndex;
+use crate::room_table::{RoomTable, SlotIndex};
 use crate::tick_phases::TickPhases;
 use crate::token_bucket::TokenBucket;
-use crate::wal_batches::WalBatches;
-use crate::{HistoryCounters, NodeConfig, NodeCounters};
+use crate::{NodeConfig, NodeCounters};
 
 // Background traffic is limited in proportion to the node's capacity, each kind to about a tenth of its CPU.
 const REPLICA_CATCH_UP_BYTES_PER_ROOM_S: u64 = 50_000;
@@ -53,7 +51,6 @@ pub(crate) struct Context {
     pub client_queue: ClientQueue,
     pub counters: NodeCounters,
     pub room_counters: RoomCounters,
-    pub history_counters: HistoryCounters,
     replica_catch_up_budget: TokenBucket,
     /// Separate, so that a long prefix cannot starve the catch-up that lets a replacement vote.
     prefix_budget: TokenBucket,
@@ -68,8 +65,12 @@ impl Context {
     pub fn new(config: &NodeConfig, now_us: u64) -> Self {
         let mut random = StdRng::from_seed(config.random_seed);
         let room_count = u64::from(config.cluster.room_capacity).max(MIN_BUDGET_ROOM_COUNT);
-        let mut transport = PeerTransport::new(config.local, config.key_ring.clone(), random.random());
-        transport.has_colocated_players = config.cluster.has_colocated_players;
+        let transport = PeerTransport::new(
+            config.local,
+            config.key_ring.clone(),
+            random.random(),
+            config.cluster.has_colocated_players,
+        );
         Self {
             now_us,
             has_rejoined_cluster: false,
@@ -80,7 +81,7 @@ impl Context {
             batches: AppendBatches::default(),
             detector: FailureDetector::default(),
             health: Health::default(),
-            wal: WalBatches::new(),
+            wal: WalBatches::default(),
             file_queue: FileQueue::default(),
             entry_requests: Vec::new(),
             tick_phases: TickPhases::default(),
@@ -88,7 +89,6 @@ impl Context {
             client_queue: ClientQueue::default(),
             counters: NodeCounters::default(),
             room_counters: RoomCounters::default(),
-            history_counters: HistoryCounters::default(),
             replica_catch_up_budget: TokenBucket::new(room_count * REPLICA_CATCH_UP_BYTES_PER_ROOM_S),
             prefix_budget: TokenBucket::new(room_count * REPLICA_CATCH_UP_BYTES_PER_ROOM_S),
             snapshot_memory: SnapshotMemory::default(),
@@ -111,7 +111,29 @@ impl Context {
 
     #[inline]
     pub fn get_local(&self) -> &Member {
-        &self.transport.local
+        self.transport.get_local()
+    }
+
+    pub fn send_message(&mut self, recipient: &Member, message: PeerMessage) {
+        self.transport.send(self.now_us, recipient.peer_address, Some(recipient.id), message);
+    }
+
+    pub fn send_repair_message(&mut self, recipient: &Member, message: RepairMessage) {
+        let mut bytes = Vec::new();
+        message.encode(&mut bytes);
+        self.send_message(recipient, PeerMessage::Repair(&bytes));
+    }
+
+    pub fn monitor_contacts(&mut self, replica: &Replica) {
+        let local_id = self.get_local().id;
+        for member in replica.get_contacts().filter(|member| member.id != local_id) {
+            self.detector.monitor(self.now_us, member);
+        }
+    }
+
+    pub fn create_view<'a>(&'a self, rooms: &'a RoomTable, history: &'a HistoryStore) -> NodeView<'a> {
+        let Self { now_us, transport, detector, health, wal, .. } = self;
+        NodeView { now_us: *now_us, rooms, transport, detector, health, wal, history }
     }
 
     #[inline]
@@ -150,7 +172,7 @@ impl framelog_replication::Host for RoomHost<'_> {
     }
 
     fn get_disk_boots(&self) -> &[BootId] {
-        &self.context.wal.boot_ids
+        self.context.wal.get_boot_ids()
     }
 
     fn get_logical_time(&self, member: &Member) -> u64 {
@@ -254,10 +276,7 @@ impl framelog_room::Host for RoomHost<'_> {
     }
 
     fn get_peer_clock_us(&self, peer_id: MemberId) -> Option<u32> {
-        let peer = self.context.detector.get_peer(peer_id).filter(|peer| peer.suspected_since_us.is_none())?;
-        peer.clock
-            .get_latest_time_us()
-            .filter(|_| peer_id.node_id.server_id != self.context.get_local().id.node_id.server_id)
+        self.context.detector.get_remote_clock_us(self.context.get_local().id, peer_id)
     }
 
     fn has_rejoined_cluster(&self) -> bool {
@@ -265,7 +284,7 @@ impl framelog_room::Host for RoomHost<'_> {
     }
 
     fn get_clock_jump_us(&self) -> Option<u64> {
-        self.context.detector.clock_jump_us
+        self.context.detector.get_clock_jump_us()
     }
 
     fn record_player_silence(&mut self) {

@@ -3,40 +3,21 @@
 
 mod cluster_host;
 mod context;
-mod failure_detector;
 mod fair_budget;
-mod health;
-mod history;
-mod link_ids;
-mod loss_estimator;
-mod loss_padding;
+mod history_host;
 mod metrics;
 mod node;
 mod outage_detector;
 mod pacing;
-mod peer_clock;
-#[cfg(test)]
-mod peer_link_tests;
-mod peer_message;
-mod peer_transport;
 mod reachability;
-mod readiness_error;
-mod repair_message;
 mod room_table;
 mod scheduler;
-mod suspicion_timeout;
 mod tick_phases;
 mod token_bucket;
-mod unconfirmed_messages;
-mod wal_batches;
-mod wal_format;
-mod wal_rooms;
 
+pub use framelog_replica_manager::{DrainError, ReadinessBlocker, ReadinessError};
 pub use framelog_room::Stage;
-pub use history::{HistoryConfig, HistoryCounters};
+pub use framelog_room_store::{HistoryConfig, HistoryCounters, WalRooms, count_c8de75d_boots};
 pub use metrics::{NodeCounters, NodeMetrics};
-pub use node::{DrainError, Node, NodeConfig};
+pub use node::{Node, NodeConfig};
 pub use pacing::Pacing;
-pub use readiness_error::{ReadinessBlocker, ReadinessError};
-pub use wal_batches::count_c8de75d_boots;
-pub use wal_rooms::WalRooms;

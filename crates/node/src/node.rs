@@ -1,22 +1,15 @@
 //! The node's interface to its driver.
 
 mod background_rooms;
-mod balance;
 mod client_address;
 mod client_input;
-mod drain;
 mod handshake;
-mod leaderless_rooms;
 mod locations;
 mod maintenance;
 mod offline;
 mod peer_input;
-mod readiness;
 mod record_ages;
-mod redirects;
-mod redundancy;
-mod repair;
-mod replacements;
+mod replica_management;
 mod restarts;
 mod turn;
 mod wal_io;
@@ -24,28 +17,20 @@ mod wal_io;
 use framelog_cluster::{ApiRequest, ApiResponse, Cluster, ClusterConfig};
 use framelog_file_queue::FileJob;
 use framelog_protocol::{DatagramQueue, DecodeError, KeyRing, Member, RoomId};
-use framelog_replication::{PrefixStatus, Replica, Restorer};
+use framelog_replica_manager::ReplicaManager;
+use framelog_replication::{PrefixStatus, Restorer};
 use framelog_room::Room;
+use framelog_room_store::{HistoryConfig, HistoryStore};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
 pub(crate) use self::background_rooms::is_serving_clients;
-use self::balance::Balance;
-use self::drain::Drain;
-pub use self::drain::DrainError;
-use self::leaderless_rooms::LeaderlessSearches;
 use self::locations::RoomLocations;
 use self::maintenance::Maintenance;
-use self::readiness::{Readiness, ReadinessRequestQueue};
-use self::redirects::Redirects;
-pub(crate) use self::redundancy::LengthSamples;
-use self::redundancy::PeerReports;
-use self::repair::Repair;
-use self::replacements::Replacements;
 use crate::NodeMetrics;
 use crate::cluster_host::ClusterHost;
 use crate::context::Context;
-use crate::history::{HistoryConfig, HistoryStore};
+use crate::history_host::HistoryHost;
 use crate::reachability::Reachability;
 use crate::room_table::{RoomTable, SlotIndex};
 
@@ -75,19 +60,11 @@ pub struct Node {
     rooms: RoomTable,
     history: HistoryStore,
     cluster: Cluster,
+    manager: ReplicaManager,
     /// The rooms in the WAL, each with its first batch, until the first call after [`Node::restore_batch`].
     restorers: FxHashMap<RoomId, (u64, Restorer)>,
     locations: RoomLocations,
-    repair: Repair,
-    drain: Option<Drain>,
-    redirects: Redirects,
-    replacements: Replacements,
-    peer_reports: PeerReports,
-    readiness: Readiness,
-    readiness_requests: ReadinessRequestQueue,
-    leaderless_searches: LeaderlessSearches,
     reachability: Reachability,
-    balance: Balance,
     maintenance: Maintenance,
     /// The deadline that the previous `advance` left, against which stalls are measured.
     expected_advance_us: u64,
@@ -104,17 +81,9 @@ impl Node {
             context,
             rooms: RoomTable::default(),
             history: HistoryStore::new(config.history),
+            manager: ReplicaManager::default(),
             restorers: FxHashMap::default(),
             locations: RoomLocations::default(),
-            repair: Repair::default(),
-            drain: None,
-            redirects: Redirects::default(),
-            replacements: Replacements::default(),
-            peer_reports: PeerReports::default(),
-            readiness: Readiness::default(),
-            readiness_requests: ReadinessRequestQueue::default(),
-            leaderless_searches: LeaderlessSearches::default(),
-            balance: Balance::default(),
             maintenance: Maintenance::default(),
             expected_advance_us: u64::MAX,
             stall_start_us: u64::MAX,
@@ -160,7 +129,7 @@ impl Node {
         for (room_id, (first_sequence, mut restorer)) in std::mem::take(&mut self.restorers) {
             let base_sequence = restorer.get_base_sequence().unwrap_or(first_sequence);
             if let Some(log) = restorer.take_removed_log() {
-                self.history.retain_log(room_id, log, context, rooms);
+                self.history.retain_log(room_id, log, &mut HistoryHost { context, rooms });
             }
             if let Some(state) = restorer.finish(context.now_us) {
                 rooms.insert_state(context, room_id, state, base_sequence);
@@ -198,7 +167,7 @@ impl Node {
     }
 
     fn notify_liveness_changes(&mut self) {
-        let changed_peers = std::mem::take(&mut self.context.detector.changed_peers);
+        let changed_peers = self.context.detector.take_changed_peers();
         if changed_peers.is_empty() {
             return;
         }
@@ -227,21 +196,11 @@ impl Node {
         if slot.reported_status_version != status_version {
             slot.reported_status_version = status_version;
             self.cluster.mark_room_changed(slot.room_id);
-            monitor_contacts(&mut self.context, slot.room.get_replica());
+            self.context.monitor_contacts(slot.room.get_replica());
             // The first replica of an archived room to expire removes the others. That is no move.
             let is_archived = || self.cluster.has_result(slot.room_id) && !self.cluster.needs_entries(slot.room_id);
             let has_moved = slot.room.get_replica().is_removed() && !is_archived();
-            let members = slot.room.get_replica().get_members().filter(|_| !has_moved);
-            let addresses = members.map(|member| member.client_address.get_primary()).collect();
-            let history = slot
-                .room
-                .get_history()
-                .filter(|history| !history.has_ended() || slot.needs_repair_after_end(self.context.now_us));
-            let absence_us = history.map_or(0, |history| history.get_settings().get_reconnect_window_us());
-            self.redirects.update_room(self.context.now_us, index, slot.room_id, addresses, absence_us);
-            if slot.is_live_and_led() {
-                self.repair.add_led_room(slot.room_id);
-            }
+            self.manager.handle_room_change(self.context.now_us, index, slot.get_summary(), has_moved);
             let corruption = slot.room.get_corruption();
             corruption.inspect(
                 |error| tracing::error!(room = %slot.room_id, %error, "discarding a log with an invalid entry"),
@@ -250,14 +209,46 @@ impl Node {
             let is_awaiting_record = has_moved && slot.room.get_ended_us().is_some();
             if corruption.is_some() || slot.room.get_replica().is_removed() && !is_awaiting_record {
                 if has_moved {
-                    self.repair.last_move_us = self.context.now_us;
-                    self.history.retain_entries(slot.room_id, &mut self.context, &mut self.rooms);
+                    let room_id = slot.room_id;
+                    self.manager.handle_moved_replica(self.context.now_us);
+                    self.retain_entries(room_id);
                 }
                 self.rooms.retire(&mut self.context, index);
             }
-            self.history.inspect_room(index, &mut self.context, &mut self.rooms);
+            self.inspect_history(index);
             self.apply_reported_record_age(index);
         }
+    }
+
+    /// Retires the replica of `room_id`, which is in slot `index`, although its room may go on.
+    fn abandon_replica(&mut self, index: SlotIndex, room_id: RoomId) {
+        self.retain_entries(room_id);
+        self.cluster.mark_room_changed(room_id);
+        self.rooms.retire(&mut self.context, index);
+    }
+
+    fn retain_entries(&mut self, room_id: RoomId) {
+        let (history, mut host) = self.split_history();
+        history.retain_entries(room_id, &mut host);
+    }
+
+    /// Starts the flush or the prefix repair that the room in slot `index` needs.
+    fn inspect_history(&mut self, index: SlotIndex) {
+        let Some(room_id) = self.rooms.get_slot(index).map(|slot| slot.room_id) else { return };
+        let (history, mut host) = self.split_history();
+        history.inspect_room(room_id, &mut host);
+    }
+
+    #[inline]
+    fn advance_history(&mut self) {
+        let mut entry_requests = std::mem::take(&mut self.context.entry_requests);
+        let (history, mut host) = self.split_history();
+        history.advance(&mut entry_requests, &mut host);
+    }
+
+    #[inline]
+    fn split_history(&mut self) -> (&mut HistoryStore, HistoryHost<'_>) {
+        (&mut self.history, HistoryHost { context: &mut self.context, rooms: &mut self.rooms })
     }
 
     fn split_cluster(&mut self) -> (&mut Cluster, ClusterHost<'_>) {
@@ -271,7 +262,7 @@ impl Node {
 
     /// Returns the datagrams for the peer socket. The driver sends and clears them.
     pub fn get_peer_datagrams(&mut self) -> &mut DatagramQueue {
-        &mut self.context.transport.datagrams
+        self.context.transport.get_datagrams_mut()
     }
 
     /// Returns a job to run off the event loop. Call [`Node::advance`] once it has run.
@@ -282,7 +273,7 @@ impl Node {
     /// The node takes no new replicas while the space is low, or will be once its live rooms have grown.
     pub fn set_disk_space(&mut self, mut space: framelog_fs::DiskSpace) {
         space.available_bytes = space.available_bytes.saturating_sub(self.maintenance.get_disk_growth_bytes());
-        self.context.health.is_low_on_disk_space = !space.can_take_rooms();
+        self.context.health.set_low_disk_space(!space.can_take_rooms());
         self.cluster.set_optional_copy_budget(space.get_spare_bytes());
     }
 
@@ -314,12 +305,17 @@ impl Node {
             tombstone_count: self.rooms.tombstones.len(),
             monitored_peer_count: detector.get_peers().count(),
             suspected_peer_count: detector.get_peers().filter(|peer| peer.suspected_since_us.is_some()).count(),
-            is_unhealthy: transport.condition.is_unhealthy,
+            is_unhealthy: transport.get_condition().is_unhealthy,
             client_address_state: self.reachability.get_state(),
-            is_draining: transport.condition.is_draining,
-            counters: crate::NodeCounters { wal_byte_total: wal.byte_total, ..*counters },
+            is_draining: transport.get_condition().is_draining,
+            counters: crate::NodeCounters {
+                wal_byte_total: wal.get_byte_total(),
+                suspicion_total: detector.get_counters().suspicion_total,
+                false_suspicion_total: detector.get_counters().false_suspicion_total,
+                ..*counters
+            },
             room_counters: *room_counters,
-            history_counters: self.context.history_counters,
+            history_counters: self.history.get_counters(),
             cluster: self.cluster.get_metrics(),
             ..NodeMetrics::default()
         };
@@ -340,16 +336,11 @@ impl Node {
             metrics.live_replica_count += 1;
             metrics.led_room_count += usize::from(replica.is_leader());
             metrics.leaderless_room_count += usize::from(replica.get_leader().is_none());
-            metrics.paused_room_count += usize::from(slot.is_paused());
-            metrics.under_replicated_room_count += usize::from(replica.is_leader() && !self.is_fully_replicated(slot));
+            metrics.paused_room_count += usize::from(slot.get_summary().is_paused());
+            metrics.under_replicated_room_count += usize::from(
+                replica.is_leader() && !self.manager.is_fully_replicated(self.create_view(), slot.get_summary()),
+            );
         }
         metrics
-    }
-}
-
-fn monitor_contacts(context: &mut Context, replica: &Replica) {
-    let local_id = context.get_local().id;
-    for member in replica.get_contacts().filter(|member| member.id != local_id) {
-        context.detector.monitor(context.now_us, member);
     }
 }

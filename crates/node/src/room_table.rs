@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 
 use framelog_protocol::RoomId;
+use framelog_replica_manager::{LengthSamples, RoomSummary};
 use framelog_replication::{Replica, RoomState, Tombstone};
 use framelog_room::{CONNECTION_SERIAL_BITS, Room, Stage, StageSet};
 use rustc_hash::FxHashMap;
 
 use crate::context::{Context, RoomHost};
-use crate::node::{LengthSamples, is_serving_clients};
+use crate::node::is_serving_clients;
 use crate::scheduler::Scheduler;
 
 /// A connection id has this many values for the slot of its room.
@@ -30,6 +31,12 @@ pub(crate) struct Slot {
     /// The maintenance cycles in which players have played since this replica last heard one.
     pub unreached_cycle_count: u8,
     pub wal_base_sequence: u64,
+}
+
+impl Slot {
+    pub fn get_summary(&self) -> RoomSummary<'_> {
+        RoomSummary { room_id: self.room_id, room: &self.room, length_samples: self.length_samples }
+    }
 }
 
 pub(crate) struct TombstoneSlot {
@@ -110,10 +117,6 @@ impl RoomTable {
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Slot> {
         self.slots.iter_mut().flatten().map(Box::as_mut)
-    }
-
-    pub fn get_room_count(&self) -> usize {
-        self.indices.len()
     }
 
     pub fn list_uncommitted_rooms(&self) -> Vec<RoomId> {
@@ -201,6 +204,19 @@ impl RoomTable {
         self.scheduler.queue_stages(index, StageSet::ALL_WORK);
     }
 
+    /// Calls `update` for a rare event, if the room has a local replica, and queues the room for all its stages.
+    pub fn apply_event<T>(
+        &mut self,
+        room_id: RoomId,
+        context: &mut Context,
+        update: impl FnOnce(&mut Room, &mut RoomHost) -> T,
+    ) -> Option<T> {
+        let index = self.find_index(room_id)?;
+        let result = update(&mut self.get_slot(index)?.room, &mut context.get_host(room_id));
+        self.mark_pending(index);
+        Some(result)
+    }
+
     /// Calls `update` on the room in slot `index`, if there is one, and schedules what the room then waits for.
     #[inline(always)]
     pub fn update_room(
@@ -226,5 +242,23 @@ impl RoomTable {
         if scheduler.is_background(index) && is_serving_clients(context.now_us, room) {
             scheduler.set_background(index, false);
         }
+    }
+}
+
+impl framelog_replica_manager::Rooms for RoomTable {
+    fn get_index_limit(&self) -> SlotIndex {
+        self.get_index_limit()
+    }
+
+    fn get_room_count(&self) -> usize {
+        self.indices.len()
+    }
+
+    fn get_summary(&self, index: SlotIndex) -> Option<RoomSummary<'_>> {
+        Some(self.slots.get(index as usize)?.as_ref()?.get_summary())
+    }
+
+    fn find_summary(&self, room_id: RoomId) -> Option<RoomSummary<'_>> {
+        self.find_slot(room_id).map(Slot::get_summary)
     }
 }

@@ -1,11 +1,10 @@
 //! Connects the batches of short appends, and their acknowledgements, to the peer transport and the WAL.
 
+use framelog_peer::{PeerMessage, PeerTransport};
 use framelog_protocol::Member;
 use framelog_replication::{AcknowledgementQueue, BatchSender, HandleIssuer, ShortAppend};
 
 use super::Context;
-use crate::peer_message::PeerMessage;
-use crate::peer_transport::PeerTransport;
 use crate::room_table::SlotIndex;
 
 const IDLE_PEER_TIMEOUT_US: u64 = 1_000_000;
@@ -35,7 +34,7 @@ impl Context {
     /// Sends a room's `message` after its earlier short appends.
     pub(super) fn send_in_order(&mut self, to: &Member, message: PeerMessage) {
         self.batches.sender.flush_peer(to.id, create_batch_sink(self.now_us, &mut self.transport));
-        self.transport.send(self.now_us, to.peer_address, Some(to.id), message);
+        self.send_message(to, message);
     }
 
     /// Seals everything that is ready for a peer.

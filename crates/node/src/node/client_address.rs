@@ -1,11 +1,10 @@
 //! Gathers the evidence on this node's client address, and reports what follows from it.
 
 use framelog_cluster::ClientAddressState;
-use framelog_protocol::{MissReason, SeatSet, Slot as SeatSlot};
+use framelog_replica_manager::RepairMessage;
 
 use super::Node;
-use crate::repair_message::RepairMessage;
-use crate::room_table::{Slot, SlotIndex};
+use crate::room_table::SlotIndex;
 
 /// A player sends a keepalive to each replica every 3 s, and repeats it until it is answered.
 const PLAYER_SILENCE_TIMEOUT_US: u64 = 4_000_000;
@@ -21,8 +20,9 @@ impl Node {
             return;
         };
         let heard_seats = slot.room.get_heard_seats(now_us.saturating_sub(PLAYER_SILENCE_TIMEOUT_US));
-        let player_count = slot.iter_playing_players().count();
-        let unheard_count = slot.iter_playing_players().filter(|seats| !seats.is_subset(heard_seats)).count();
+        let player_count = slot.get_summary().iter_playing_players().count();
+        let unheard_count =
+            slot.get_summary().iter_playing_players().filter(|seats| !seats.is_subset(heard_seats)).count();
         self.reachability.record_playing_players(player_count, unheard_count);
         slot.unreached_cycle_count = match heard_seats.is_empty() {
             true => slot.unreached_cycle_count.saturating_add(u8::from(player_count > 0)),
@@ -48,7 +48,7 @@ impl Node {
         if let Some(probe) = self.reachability.poll_probe(now_us) {
             self.context.client_datagrams.push(address, probe);
         }
-        self.context.health.has_unusable_address = !self.reachability.can_accept_rooms(now_us);
+        self.context.health.set_unusable_address(!self.reachability.can_accept_rooms(now_us));
         self.cluster.get_node_report().is_address_unproven = !self.reachability.is_address_proven();
         let state = self.reachability.get_state();
         if std::mem::replace(&mut self.cluster.get_node_report().client_address_state, state) == state {
@@ -65,17 +65,5 @@ impl Node {
                 "another server advertises the same client address, so this one gets no rooms; check --advertise"
             ),
         }
-    }
-}
-
-impl Slot {
-    /// Iterates over the seats of the tokens that are present in the newest frame, if the log grew in the last cycle.
-    pub fn iter_playing_players(&self) -> impl Iterator<Item = SeatSet> {
-        let history = self.room.get_history().filter(|history| !history.has_ended() && self.length_samples.has_grown());
-        history.filter(|history| history.get_frame_count() > 0).into_iter().flat_map(|history| {
-            let is_present =
-                |seat| matches!(history.get_slot(seat), SeatSlot::Input(_) | SeatSlot::Missed(MissReason::Late));
-            history.get_creation().seat_groups.iter().copied().filter(move |seats| seats.iter().any(is_present))
-        })
     }
 }

@@ -2,10 +2,12 @@
 
 use std::net::SocketAddr;
 
+use framelog_peer::PeerMessage;
 use framelog_protocol::{
-    ConnectionId, DecodeError, Hello, HelloReply, OpenError, Refusal, UPSTREAM_OVERHEAD_BYTES,
+    ConnectionId, DecodeError, Hello, HelloReply, Member, OpenError, Refusal, RoomId, UPSTREAM_OVERHEAD_BYTES,
     encode_unknown_secret_notice, encode_version_mismatch,
 };
+use framelog_replica_manager::Action;
 use framelog_room::CONNECTION_SERIAL_BITS;
 use rand::Rng;
 
@@ -26,7 +28,7 @@ impl Node {
     }
 
     /// Returns false if this node has no replica of the room.
-    pub(super) fn deliver_hello(&mut self, now_us: u64, source: SocketAddr, hello: &Hello) -> bool {
+    fn deliver_hello(&mut self, now_us: u64, source: SocketAddr, hello: &Hello) -> bool {
         let Some(index) = self.rooms.find_index(hello.room_id) else { return false };
         let Some(slot) = self.rooms.get_slot(index) else { return false };
         let id_prefix = index << CONNECTION_SERIAL_BITS;
@@ -65,5 +67,33 @@ impl Node {
         let server_nonce = self.context.random.random();
         self.context.client_datagrams.push_with(source, |buffer| hello.seal_reply(&server_nonce, &reply, buffer));
         Ok(())
+    }
+
+    pub(super) fn handle_forwarded_hello(&mut self, sender: &Member, datagram: &[u8]) {
+        if let Ok(mut hello) = Hello::open(&self.context.key_ring, datagram) {
+            hello.is_contact_only = true;
+            self.deliver_hello(self.context.now_us, sender.client_address.get_primary(), &hello);
+            self.run_manager(|manager, view, cluster| {
+                manager.handle_forwarded_hello(view, cluster, hello.room_id, sender)
+            });
+            self.connect_empty_voter(hello.room_id, sender, datagram);
+        }
+    }
+
+    /// A voter forwards hellos if it has had no link to the leader since the room's creation. The other follower passes
+    /// them on, and so gets the leadership, under which that voter receives the log and relays.
+    fn connect_empty_voter(&mut self, room_id: RoomId, sender: &Member, datagram: &[u8]) -> Option<()> {
+        let (now_us, room) = (self.context.now_us, self.rooms.find_room(room_id)?);
+        let replica = room.get_replica();
+        let leader = replica.get_leader().filter(|leader| leader.id != sender.id && replica.is_voter(sender.id))?;
+        if !replica.is_leader() {
+            self.context.send_message(leader, PeerMessage::Hello(datagram));
+        } else if replica.get_members().any(|voter| self.context.detector.is_suspected(voter.id))
+            && !(room.is_taking_over(now_us) || room.is_awaiting_absent_players(now_us))
+            && room.can_plan_transfer(sender.id)
+        {
+            self.apply_action(Action::TransferLeadership { room_id, target_id: sender.id });
+        }
+        Some(())
     }
 }

@@ -1,9 +1,9 @@
 //! Finding out which boot of which cluster's node is at a peer address.
 
 use framelog_cluster::HandshakeOutcome;
+use framelog_peer::HandshakeEvent;
 
 use super::Node;
-use crate::peer_transport::HandshakeEvent;
 
 impl Node {
     /// Call it after each peer datagram.

@@ -1,11 +1,14 @@
-//! Periodic work, spread over many turns: expiry of connections, rooms and tombstones, and WAL reclamation.
+//! Periodic work, spread over many turns. Each step visits a share of the rooms, updates the node's health, runs the
+//! replica manager on that health, and reclaims WAL space.
 
 mod expiry;
 
 use framelog_cluster::MeasuredLoad;
 use framelog_protocol::RoomId;
+use framelog_replica_manager::ReplicaManager;
 
-use super::{Node, monitor_contacts};
+use super::Node;
+use crate::history_host::HistoryHost;
 use crate::room_table::SlotIndex;
 
 const STEP_INTERVAL_US: u64 = 20_000;
@@ -54,9 +57,11 @@ impl Node {
             self.context.has_rejoined_cluster || self.cluster.find_unheard_server().is_none();
         for index in (self.maintenance.step_index..self.rooms.get_index_limit()).step_by(STEPS_PER_CYCLE as usize) {
             self.maintain_room(index);
-            self.history.inspect_room(index, &mut self.context, &mut self.rooms);
+            self.inspect_history(index);
             self.update_room_priority(index);
-            self.improve_placement(index);
+            if let Some(room_id) = self.rooms.get_slot(index).map(|slot| slot.room_id) {
+                self.run_manager(|manager, view, cluster| manager.move_misplaced_replica(view, cluster, room_id));
+            }
             self.check_player_contact(index);
             self.contact_restarted_nodes(index);
         }
@@ -73,23 +78,28 @@ impl Node {
         self.maintenance.step_index = (self.maintenance.step_index + 1) % STEPS_PER_CYCLE;
         if self.maintenance.step_index == 0 {
             self.finish_cycle();
-            self.history.collect_garbage(&mut self.context, &mut self.rooms);
+            self.history.collect_garbage(&mut HistoryHost { context: &mut self.context, rooms: &mut self.rooms });
             self.notify_former_members_of_ended_rooms();
         }
         self.context.transport.remove_idle_links(now_us);
         self.update_client_address_state();
         self.update_condition();
-        self.repair_rooms();
-        self.advance_replacements();
+        self.run_manager(ReplicaManager::repair_rooms);
+        self.manager.update_drain_progress(self.context.create_view(&self.rooms, &self.history), &mut self.cluster);
+        self.run_manager(ReplicaManager::advance_replacements);
         let find_member = |node_id| self.cluster.get_member(node_id);
-        self.history.advance_retired_files(find_member, &mut self.context, &mut self.rooms);
-        self.exchange_reports();
-        self.forward_hellos();
-        self.retire_finished_rooms();
+        self.history.advance_retired_files(
+            find_member,
+            &mut HistoryHost { context: &mut self.context, rooms: &mut self.rooms },
+        );
+        self.run_manager(ReplicaManager::exchange_reports);
+        self.locations.forward_hellos(&mut self.context, &self.cluster);
+        self.run_manager(ReplicaManager::check_leaderless_rooms);
         self.rooms.update_uncommitted_rooms();
-        self.advance_readiness();
-        self.answer_readiness_requests();
-        self.balance_leadership();
+        self.run_manager(ReplicaManager::advance_readiness);
+        let lateness_us = self.context.health.take_max_lateness_us();
+        self.run_manager(|manager, view, cluster| manager.balance_leadership(view, cluster, lateness_us));
+        self.context.transport.set_utilization(self.manager.get_advertised_utilization());
         self.wake_background_rooms();
         self.reclaim_wal();
     }
@@ -103,8 +113,9 @@ impl Node {
         self.maintenance.next_offline_cycle_us = Some(next_cycle_us);
         self.apply_restored_logs();
         (0..self.rooms.get_index_limit()).for_each(|index| self.retire_expired_room(index));
-        self.history.collect_garbage(&mut self.context, &mut self.rooms);
-        self.history.advance_retired_files(|_| None, &mut self.context, &mut self.rooms);
+        self.history.collect_garbage(&mut HistoryHost { context: &mut self.context, rooms: &mut self.rooms });
+        self.history
+            .advance_retired_files(|_| None, &mut HistoryHost { context: &mut self.context, rooms: &mut self.rooms });
     }
 
     fn maintain_room(&mut self, index: SlotIndex) {
@@ -127,7 +138,7 @@ impl Node {
             let spectator_count = if room.has_active_spectators() { other_count } else { 0 };
             self.maintenance.visited_load.add_replica(history, spectator_count);
         }
-        monitor_contacts(&mut self.context, room.get_replica());
+        self.context.monitor_contacts(room.get_replica());
         let replica = room.get_replica();
         self.maintenance.visited_state_bytes +=
             (replica.get_log().get_tail_byte_count() + replica.count_attachment_bytes()) as u64 + FIXED_STATE_BYTES;
@@ -146,8 +157,7 @@ impl Node {
             !is_expired
         });
         context.transport.release_unused_memory(context.now_us);
-        self.redirects.remove_expired(context.now_us);
-        self.repair.unreached.remove_expired(context.now_us);
+        self.manager.remove_expired_records(context.now_us);
         self.locations.finish_cycle(context.now_us);
         self.reachability.finish_cycle(context.now_us);
         let (load, server_id) =
@@ -162,21 +172,16 @@ impl Node {
 
     fn update_condition(&mut self) {
         let context = &mut self.context;
-        context.health.advance(context.now_us, &context.detector, &mut context.transport);
-        let has_hung_disk = context.health.has_hung_disk();
-        context.detector.has_hung_disk = has_hung_disk;
-        if std::mem::replace(&mut context.transport.condition.has_hung_disk, has_hung_disk) != has_hung_disk {
-            tracing::error!(has_hung_disk, "a WAL sync hangs, or has completed at last; a hung node counts as failed");
-        }
+        context.health.advance(context.now_us, &mut context.detector, &mut context.transport);
         // If all nodes are slow, that is the norm.
         let has_better_peers = context.detector.get_peers().filter(|peer| peer.is_available()).count() >= 2;
         self.cluster.get_node_report().is_slow =
-            context.health.is_unhealthy(context.now_us) && has_better_peers || self.balance.was_recently_slow();
+            context.health.is_unhealthy(context.now_us) && has_better_peers || self.manager.was_recently_slow();
         // A node that hands its rooms away must say so, or two such nodes pass them back and forth.
         let is_unhealthy = context.health.is_unhealthy(context.now_us)
             || context.health.has_bad_links(context.now_us)
             || self.cluster.has_duplicate_id();
-        if std::mem::replace(&mut context.transport.condition.is_unhealthy, is_unhealthy) != is_unhealthy {
+        if context.transport.set_unhealthy(is_unhealthy) {
             let is_overloaded = context.health.is_overloaded(context.now_us);
             tracing::warn!(is_unhealthy, is_overloaded, "this node's health changed");
         }

@@ -49,7 +49,7 @@ impl Node {
     /// Returns whether `boot_id` is the latest run that the restored WAL lists.
     pub fn is_previous_boot(&mut self, now_us: u64, boot_id: BootId) -> bool {
         self.begin_call(now_us);
-        self.context.wal.boot_ids.ends_with(&[boot_id, self.get_boot_id()])
+        self.context.wal.get_boot_ids().ends_with(&[boot_id, self.get_boot_id()])
     }
 
     /// Deletes the history files of a node that will not run. Unless it `has_drained`, the files of a room that has not
@@ -104,8 +104,8 @@ impl Node {
                 }
                 now_us += STEP_INTERVAL_US;
                 self.context.now_us = now_us;
-                self.history.inspect_room(index, &mut self.context, &mut self.rooms);
-                self.history.advance(&mut self.context, &mut self.rooms);
+                self.inspect_history(index);
+                self.advance_history();
                 self.advance_archive_offline();
                 self.poll_file_job().into_iter().for_each(|job| job.run(file_system));
             }

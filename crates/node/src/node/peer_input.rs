@@ -2,12 +2,13 @@
 
 use std::net::SocketAddr;
 
+use framelog_peer::PeerMessage;
 use framelog_protocol::{DecodeError, Member, MemberId, OpenError, Reader, RoomId};
+use framelog_replica_manager::RepairMessage;
 use framelog_replication::{AppendBatch, Envelope, Replica, RoomState};
 use framelog_room::{Room, Stage};
 
 use super::Node;
-use crate::peer_message::PeerMessage;
 
 impl Node {
     /// Takes in a datagram from the peer socket, which it decrypts in place.
@@ -42,7 +43,7 @@ impl Node {
                     if datagram.is_link_lossy || heartbeat.reports_loss {
                         context.detector.handle_link_loss(now_us, sender.id, datagram.has_heavy_loss);
                     }
-                    context.detector.handle_heartbeat(now_us, sender, &heartbeat, &mut context.counters);
+                    context.detector.handle_heartbeat(now_us, sender, &heartbeat);
                     self.notify_liveness_changes();
                 }
                 // An address may have passed to another node, which must not answer for this one.
@@ -66,10 +67,12 @@ impl Node {
                     self.handle_room_message(now_us, room_id, sender, bytes)?
                 }
                 (PeerMessage::History(room_id, bytes), Some(_)) => {
-                    self.history.handle_message((room_id, sender, bytes), &mut self.context, &mut self.rooms)?
+                    let (history, mut host) = self.split_history();
+                    history.handle_message(room_id, sender, bytes, &mut host)?
                 }
                 (PeerMessage::Repair(bytes), Some(target)) if target == local_id => {
-                    self.handle_repair_message(sender, bytes)?
+                    let message = RepairMessage::decode(&mut Reader::new(bytes))?;
+                    self.run_manager(|manager, view, cluster| manager.handle_message(view, cluster, sender, message));
                 }
                 (PeerMessage::Hello(datagram), _) => self.handle_forwarded_hello(sender, datagram),
                 (PeerMessage::Cluster(bytes), _) => {
@@ -130,7 +133,7 @@ impl Node {
             });
         } else if !self.rooms.is_full() {
             let base_sequence = self.context.wal.get_open_sequence();
-            let is_refusing_replicas = self.is_refusing_replica(&envelope);
+            let is_refusing_replicas = self.manager.is_refusing_replica(now_us, &envelope);
             let host = &mut self.context.get_host(room_id);
             let state = match self.rooms.tombstones.get_mut(&room_id) {
                 Some(slot) => {

@@ -84,7 +84,7 @@ impl Node {
         if stall_us > 0 {
             context.detector.handle_local_stall(now_us, stall_us);
         }
-        context.detector.advance(now_us, &mut context.transport, &mut context.counters);
+        context.detector.advance(now_us, &mut context.transport);
         self.notify_liveness_changes();
         self.rooms.scheduler.fire_timers(now_us);
         self.run_maintenance();
@@ -96,7 +96,7 @@ impl Node {
                     wrap_stage(stage, &mut || self.run_stage(stage, &mut delivered_count));
                 }
             }
-            self.history.advance(&mut self.context, &mut self.rooms);
+            self.advance_history();
             let (cluster, mut host) = self.split_cluster();
             cluster.advance(now_us, &mut host);
             if !Stage::ALL.into_iter().any(|stage| self.can_run_stage(stage, delivered_count)) {
@@ -105,7 +105,7 @@ impl Node {
         }
         self.locations.collect(now_us, &mut self.cluster);
         let context = &mut self.context;
-        context.detector.advance(now_us, &mut context.transport, &mut context.counters);
+        context.detector.advance(now_us, &mut context.transport);
         context.flush_peer_datagrams();
         context.counters.deferred_delivery_total += self.rooms.scheduler.get_queue(Stage::Deliver).len() as u64;
         self.expected_advance_us = self.get_next_deadline_us();

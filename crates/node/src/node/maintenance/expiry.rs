@@ -1,6 +1,7 @@
 //! When a replica's log, or a tombstone's history files, may be discarded by age. See journal/deletions.md.
 
 use framelog_protocol::NodeId;
+use framelog_replica_manager::find_silent_member;
 use framelog_replication::Recoverability;
 
 use crate::node::Node;
@@ -57,7 +58,7 @@ impl Node {
             }
             tracing::warn!(room = %room_id, "giving up a replica that has had no leader for 15 minutes");
             self.context.counters.abandoned_replica_total += 1;
-            self.history.retain_entries(room_id, &mut self.context, &mut self.rooms);
+            return self.abandon_replica(index, room_id);
         }
         self.cluster.mark_room_changed(room_id);
         self.rooms.retire(&mut self.context, index);
@@ -100,6 +101,6 @@ impl Node {
         replica.get_commit_length() > 0
             && !cluster.has_result(slot.room_id)
             && replica.get_recoverability() != Some(Recoverability::Unrecoverable)
-            && self.find_silent_member(replica).is_some()
+            && find_silent_member(cluster, self.context.get_local().id.node_id, replica).is_some()
     }
 }

@@ -1,0 +1,112 @@
+//! What a replica without a leader waits for, and how it learns that its room has ended elsewhere.
+
+use std::collections::BTreeSet;
+
+use framelog_cluster::Cluster;
+use framelog_protocol::{NodeId, RoomId};
+use framelog_replication::{Recoverability, Replica};
+use framelog_room::Room;
+
+use crate::{Action, NodeView};
+
+/// How long a replica has no leader before it asks the directory, and how often it asks again.
+const SEARCH_INTERVAL_US: u64 = 3_000_000;
+/// The searches that are started at a time, so that clients' searches do not wait behind those of many paused rooms.
+const MAX_SEARCH_COUNT: usize = 64;
+const BATCH_INTERVAL_US: u64 = 500_000;
+
+#[derive(Debug, Default)]
+pub(crate) struct LeaderlessRooms {
+    next_search_us: u64,
+    batch_index: usize,
+    /// The restored replicas that a complete drain left on the disk, until they have a leader again.
+    drained_room_ids: BTreeSet<RoomId>,
+}
+
+impl LeaderlessRooms {
+    pub fn set_drained_rooms(&mut self, room_ids: impl Iterator<Item = RoomId>) {
+        self.drained_room_ids = room_ids.collect();
+    }
+
+    /// Returns the drained replicas that no member is left to recover with. Their records may have expired.
+    fn take_obsolete_drained_rooms(&mut self, view: NodeView, cluster: &Cluster) -> Vec<RoomId> {
+        let mut obsolete_ids = Vec::new();
+        self.drained_room_ids.retain(|room_id| {
+            let Some(room) = view.rooms.find_summary(*room_id).map(|summary| summary.room) else { return false };
+            let replica = room.get_replica();
+            let is_obsolete = is_stuck_without_leader(view.now_us, room) && is_beyond_recovery(view, cluster, replica);
+            obsolete_ids.extend(is_obsolete.then_some(*room_id));
+            replica.get_leader().is_none() && room.get_ended_us().is_none()
+        });
+        obsolete_ids
+    }
+
+    /// Discards the replicas that have missed the end of their room. No tombstone tells them after a deploy with empty disks.
+    pub fn advance(&mut self, view: NodeView, cluster: &mut Cluster) -> Vec<Action> {
+        let mut obsolete_ids = self.take_obsolete_drained_rooms(view, cluster);
+        let mut actions = Vec::new();
+        while let Some(room_id) = obsolete_ids.pop().or_else(|| cluster.poll_archived_room()) {
+            if view
+                .rooms
+                .find_summary(room_id)
+                .is_some_and(|summary| is_stuck_without_leader(view.now_us, summary.room))
+            {
+                actions.push(Action::DiscardReplica(room_id));
+            }
+        }
+        if view.now_us >= self.next_search_us {
+            self.search_rooms(view, cluster, &mut actions);
+        }
+        actions
+    }
+
+    /// Discards or searches for each stuck replica that `actions` does not discard already.
+    fn search_rooms(&mut self, view: NodeView, cluster: &Cluster, actions: &mut Vec<Action>) {
+        let (mut room_ids, local_id) = (Vec::new(), view.get_local().id.node_id);
+        let discarded_count = actions.len();
+        for summary in view.iter_rooms().filter(|summary| is_stuck_without_leader(view.now_us, summary.room)) {
+            let (room_id, replica) = (summary.room_id, summary.get_replica());
+            if actions[..discarded_count].contains(&Action::DiscardReplica(room_id)) {
+                continue;
+            }
+            // No search finds an expired record, but the local archive remembers it while the replica exists.
+            let is_obsolete = replica.is_log_obsolete(local_id)
+                || cluster.has_record_expired(room_id)
+                    && summary.room.lacks_leader_and_end()
+                    && is_beyond_recovery(view, cluster, replica);
+            if is_obsolete { actions.push(Action::DiscardReplica(room_id)) } else { room_ids.push(room_id) }
+        }
+        let batch = room_ids.chunks(MAX_SEARCH_COUNT).nth(self.batch_index).unwrap_or_default();
+        actions.extend(batch.iter().copied().map(Action::LocateRoom));
+        let has_more = (self.batch_index + 1) * MAX_SEARCH_COUNT < room_ids.len();
+        self.batch_index = if has_more { self.batch_index + 1 } else { 0 };
+        self.next_search_us = view.now_us + if has_more { BATCH_INTERVAL_US } else { SEARCH_INTERVAL_US };
+    }
+}
+
+/// Returns the node of a member that has not answered `replica`, which is on the node `local_id`.
+pub fn find_silent_member(cluster: &Cluster, local_id: NodeId, replica: &Replica) -> Option<NodeId> {
+    replica.get_members().map(|member| member.id.node_id).find(|&node_id| {
+        node_id != local_id
+            && !cluster.get_member(node_id).is_some_and(|member| replica.has_answer(member.id))
+            && !has_left_for_good(cluster, node_id)
+    })
+}
+
+/// Fewer than three servers cannot have gone on without a node that has departed.
+pub(crate) fn has_left_for_good(cluster: &Cluster, node_id: NodeId) -> bool {
+    cluster.has_node_departed(node_id) && cluster.count_staying_servers() >= 3
+}
+
+/// Returns whether a replica that is stuck without a leader awaits neither a member nor a client.
+fn is_beyond_recovery(view: NodeView, cluster: &Cluster, replica: &Replica) -> bool {
+    replica.get_recoverability() != Some(Recoverability::NeedsClient)
+        && find_silent_member(cluster, view.get_local().id.node_id, replica).is_none()
+}
+
+fn is_stuck_without_leader(now_us: u64, room: &Room) -> bool {
+    let replica = room.get_replica();
+    room.get_leaderless_since_us().is_some_and(|since_us| now_us >= since_us + SEARCH_INTERVAL_US)
+        && room.get_ended_us().is_none()
+        && (replica.get_recoverability() != Some(Recoverability::Recoverable) || replica.is_log_ruled_out())
+}

@@ -1,0 +1,213 @@
+//! The manager's interface to its node. It connects the components, each of which owns its state.
+
+use framelog_cluster::Cluster;
+use framelog_protocol::{Member, RoomId};
+use framelog_replication::{Envelope, Replica};
+
+use crate::balance::Balance;
+use crate::drain::Drain;
+use crate::leaderless_rooms::LeaderlessRooms;
+use crate::readiness::{self, CopyCheck, Readiness, ReadinessRequestQueue};
+use crate::redundancy::Redundancy;
+use crate::repair::{Environment, Repair};
+use crate::{Action, DrainError, NodeView, ReadinessError, RepairMessage, RoomSummary};
+
+/// The node applies the actions of each call before it makes the next one.
+#[derive(Debug, Default)]
+pub struct ReplicaManager {
+    redundancy: Redundancy,
+    repair: Repair,
+    balance: Balance,
+    drain: Drain,
+    readiness: Readiness,
+    readiness_requests: ReadinessRequestQueue,
+    leaderless_rooms: LeaderlessRooms,
+}
+
+/// Events.
+impl ReplicaManager {
+    pub fn handle_message(
+        &mut self,
+        view: NodeView,
+        cluster: &mut Cluster,
+        sender: &Member,
+        message: RepairMessage,
+    ) -> Vec<Action> {
+        let (now_us, check) = (view.now_us, CopyCheck { view, cluster, redundancy: &self.redundancy });
+        match message {
+            RepairMessage::Suspicion(suspect_id) => self.redundancy.add_suspicion(now_us, sender.id, suspect_id),
+            RepairMessage::DrainConfirmation { room_id } => {
+                self.redundancy.add_drain_confirmation(now_us, sender.id, room_id)
+            }
+            RepairMessage::ReservationRequest(request) => {
+                let can_lead = |cluster: &Cluster, cost| self.balance.can_lead_returning_rooms(view, cluster, cost);
+                let mut environment = Environment::new(view, cluster, &self.redundancy);
+                self.repair.replacements.handle_reservation_request(&mut environment, sender, request, can_lead);
+                return environment.actions;
+            }
+            RepairMessage::ReservationReply { room_id, is_granted } => {
+                let mut environment = Environment::new(view, cluster, &self.redundancy);
+                self.repair.replacements.handle_reservation_reply(&mut environment, sender, room_id, is_granted);
+                return environment.actions;
+            }
+            RepairMessage::PrefixProgress { room_id, missing_count } => {
+                self.repair.replacements.handle_prefix_progress(now_us, room_id, sender.id, missing_count)
+            }
+            RepairMessage::UnreachedReplica { room_id } => {
+                self.repair.unreached.handle_report(view, room_id, sender.id)
+            }
+            RepairMessage::ReadinessRequest(request) => {
+                return readiness::handle_request(&mut self.readiness_requests, check, sender, request);
+            }
+            RepairMessage::ReadinessReply { probe, blocker } => {
+                return Vec::from_iter(self.readiness.handle_reply(check, sender, probe, blocker));
+            }
+            RepairMessage::ReadinessConfirmation { is_complete } => {
+                self.readiness.add_confirmation(sender.id, is_complete)
+            }
+        }
+        Vec::new()
+    }
+
+    /// Takes in that a player of the room has reached `forwarder`, which has no replica of it.
+    pub fn handle_forwarded_hello(
+        &mut self,
+        view: NodeView,
+        cluster: &mut Cluster,
+        room_id: RoomId,
+        forwarder: &Member,
+    ) -> Vec<Action> {
+        let mut environment = Environment::new(view, cluster, &self.redundancy);
+        self.repair.unreached.handle_forwarded_hello(
+            &mut environment,
+            &mut self.repair.replacements,
+            room_id,
+            forwarder,
+        );
+        environment.actions
+    }
+
+    /// Takes in a new status of the room at `index`. With `has_moved`, its local replica has been replaced.
+    pub fn handle_room_change(&mut self, now_us: u64, index: u32, summary: RoomSummary, has_moved: bool) {
+        self.drain.handle_room_change(now_us, index, summary, has_moved);
+        if summary.is_live_and_led() {
+            self.repair.add_led_room(summary.room_id);
+        }
+    }
+
+    /// Takes in that a replica has been retired because another node has taken over its vote.
+    pub fn handle_moved_replica(&mut self, now_us: u64) {
+        self.drain.record_move(now_us);
+    }
+
+    /// Takes in that the run which stored the replicas `room_ids` completed its drain, so that no room needs their logs.
+    pub fn set_drained_rooms(&mut self, room_ids: impl Iterator<Item = RoomId>) {
+        self.leaderless_rooms.set_drained_rooms(room_ids);
+    }
+
+    /// Call it once. `view` and `cluster` must already show the drain.
+    pub fn begin_drain(&mut self, view: NodeView, cluster: &Cluster) {
+        self.drain.begin(view, cluster, &self.redundancy);
+    }
+}
+
+/// Periodic work. Call each method in every maintenance step, unless it says otherwise.
+impl ReplicaManager {
+    /// Moves leadership and replicas off dead, unhealthy and draining nodes.
+    pub fn repair_rooms(&mut self, view: NodeView, cluster: &mut Cluster) -> Vec<Action> {
+        let mut environment = Environment::new(view, cluster, &self.redundancy);
+        if self.repair.repair_rooms(&mut environment) {
+            self.drain.record_move(view.now_us);
+        }
+        environment.actions
+    }
+
+    pub fn update_drain_progress(&mut self, view: NodeView, cluster: &mut Cluster) {
+        self.drain.update_progress(view, cluster, &self.redundancy);
+    }
+
+    /// Repeats reservation requests, and abandons learners that make no progress.
+    pub fn advance_replacements(&mut self, view: NodeView, cluster: &mut Cluster) -> Vec<Action> {
+        let mut environment = Environment::new(view, cluster, &self.redundancy);
+        self.repair.replacements.advance(&mut environment);
+        environment.actions
+    }
+
+    /// Tells the peers whom this node suspects, and each draining peer whether it may exit.
+    pub fn exchange_reports(&mut self, view: NodeView, cluster: &mut Cluster) -> Vec<Action> {
+        self.redundancy.exchange_reports(view, cluster, |room_id| self.repair.replacements.contains_room(room_id))
+    }
+
+    /// Discards the replicas that have missed the end of their room.
+    pub fn check_leaderless_rooms(&mut self, view: NodeView, cluster: &mut Cluster) -> Vec<Action> {
+        self.leaderless_rooms.advance(view, cluster)
+    }
+
+    pub fn advance_readiness(&mut self, view: NodeView, cluster: &mut Cluster) -> Vec<Action> {
+        let mut actions = self.readiness.verify_partial_confirmations(cluster);
+        let check = CopyCheck { view, cluster, redundancy: &self.redundancy };
+        self.readiness.advance(check, &mut actions);
+        actions.extend(readiness::answer_requests(&mut self.readiness_requests, check));
+        actions
+    }
+
+    /// `lateness_us` is the event loop's greatest lateness since the previous call.
+    pub fn balance_leadership(&mut self, view: NodeView, cluster: &mut Cluster, lateness_us: u64) -> Vec<Action> {
+        self.balance.balance_leadership(view, cluster, lateness_us)
+    }
+
+    /// Moves a replica to a zone that the room lacks, its preferred leader or a nearly empty node. Call it once a second
+    /// for each room.
+    pub fn move_misplaced_replica(&mut self, view: NodeView, cluster: &mut Cluster, room_id: RoomId) -> Vec<Action> {
+        let mut environment = Environment::new(view, cluster, &self.redundancy);
+        self.repair.move_misplaced_replica(&mut environment, room_id);
+        environment.actions
+    }
+
+    /// Call it once a second.
+    pub fn remove_expired_records(&mut self, now_us: u64) {
+        self.drain.remove_expired_redirects(now_us);
+        self.repair.unreached.remove_expired(now_us);
+    }
+}
+
+/// Queries.
+impl ReplicaManager {
+    /// Returns whether a room that this node leads has three copies that count.
+    pub fn is_fully_replicated(&self, view: NodeView, summary: RoomSummary) -> bool {
+        self.redundancy.is_fully_replicated(view, summary)
+    }
+
+    pub fn check_readiness(&self, view: NodeView, cluster: &Cluster) -> Result<(), ReadinessError> {
+        self.readiness.check(view, cluster)
+    }
+
+    /// Returns whether this draining node ignores rooms that it does not hold. On three servers every new room names it,
+    /// and each replica that it took would prolong the drain. A node that was never ready may be needed for a recovery,
+    /// so it ignores only leaders.
+    pub fn is_refusing_replica(&self, now_us: u64, envelope: &Envelope) -> bool {
+        self.drain.is_announced(now_us) && (self.readiness.is_confirmed() || Replica::is_from_leader(envelope))
+    }
+
+    pub fn is_drained(&self, view: NodeView, cluster: &Cluster) -> bool {
+        self.drain.is_complete(view, cluster, &self.redundancy)
+    }
+
+    pub fn find_drain_failure(&self, view: NodeView, cluster: &Cluster, timeout_us: u64) -> Option<DrainError> {
+        self.drain.find_failure(view, cluster, timeout_us)
+    }
+
+    pub fn get_drain_interruption(&self) -> Option<DrainError> {
+        self.drain.get_interruption()
+    }
+
+    /// Returns whether the node has recently been slower than its peers.
+    pub fn was_recently_slow(&self) -> bool {
+        self.balance.was_recently_slow()
+    }
+
+    /// Returns the utilization for the local heartbeats. It is the maximum while the node is to get no rooms back.
+    pub fn get_advertised_utilization(&self) -> u8 {
+        self.balance.get_advertised_utilization()
+    }
+}

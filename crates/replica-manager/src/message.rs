@@ -1,0 +1,193 @@
+//! What nodes tell each other about the copies of their rooms. Each request is repeated until it is answered.
+
+use framelog_cluster::ReplicaPriority;
+use framelog_protocol::{DecodeError, Member, MemberId, Reader, RoomId, Writer};
+
+use crate::ReadinessBlocker;
+
+const SUSPICION: u8 = 0;
+const RESERVATION_REQUEST: u8 = 1;
+const RESERVATION_REPLY: u8 = 2;
+const READINESS_REQUEST: u8 = 3;
+const READINESS_CONFIRMATION: u8 = 4;
+const DRAIN_CONFIRMATION: u8 = 5;
+const PREFIX_PROGRESS: u8 = 6;
+const READINESS_REPLY: u8 = 7;
+const UNREACHED_REPLICA: u8 = 8;
+
+/// A leader's question whether the recipient can take a replica.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReservationRequest {
+    pub room_id: RoomId,
+    pub cost: u32,
+    /// Never `Creation`.
+    pub priority: ReplicaPriority,
+    /// The follower that stays, which the recipient must be able to reach.
+    pub follower: Member,
+}
+
+impl ReservationRequest {
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (room_id, cost, priority_code) = (RoomId(reader.read_u64()?), reader.read_u32()?, reader.read_u8()?);
+        let follower = Member::decode(reader)?;
+        let priority = match priority_code {
+            _ if !reader.is_empty() && reader.read_bool()? => ReplicaPriority::MissingZone,
+            0 => ReplicaPriority::Rebalancing,
+            1 => ReplicaPriority::Repair,
+            2 => ReplicaPriority::LeaderPreference,
+            _ => return Err(DecodeError::Invalid("replica priority")),
+        };
+        Ok(Self { room_id, cost, priority, follower })
+    }
+}
+
+/// From a node that has started, and knows of `running_node_count` nodes. `c8de75d` has only that field.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadinessRequest {
+    pub running_node_count: u32,
+    /// The cost of the largest room that lacks its zone and still has capacity to move to it.
+    pub spare_cost: u32,
+    pub probe: Option<ReadinessProbe>,
+}
+
+/// Makes `target_id` reply to a request of `origin_id` even if it cannot confirm. A third node relays both.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ReadinessProbe {
+    pub origin_id: MemberId,
+    pub target_id: MemberId,
+    /// Lets the origin ignore a confirmation from before a node stopped.
+    pub generation: u32,
+}
+
+impl ReadinessProbe {
+    fn encode(&self, writer: &mut impl Writer) {
+        self.origin_id.encode(writer);
+        self.target_id.encode(writer);
+        writer.write_u32(self.generation);
+    }
+
+    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        let (origin_id, target_id) = (MemberId::decode(reader)?, MemberId::decode(reader)?);
+        Ok(Self { origin_id, target_id, generation: reader.read_u32()? })
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum RepairMessage {
+    /// The sender suspects this member, with which it shares a room.
+    Suspicion(MemberId),
+    ReservationRequest(ReservationRequest),
+    ReservationReply {
+        room_id: RoomId,
+        is_granted: bool,
+    },
+    ReadinessRequest(ReadinessRequest),
+    /// The answer to a request with a probe. Without a `blocker` it is a confirmation.
+    ReadinessReply {
+        probe: ReadinessProbe,
+        blocker: Option<ReadinessBlocker>,
+    },
+    /// Nothing that the sender holds lacks the copy that the recipient's node had.
+    ReadinessConfirmation {
+        /// Nor does any room lack another copy or the recipient's zone. `c8de75d` does not have this field.
+        is_complete: bool,
+    },
+    /// The sender leads this room, which has two other copies that count, and is moving no replica of the recipient.
+    DrainConfirmation {
+        room_id: RoomId,
+    },
+    /// The sender is the recipient's learner, and has stored its prefix except for `missing_count` entries.
+    PrefixProgress {
+        room_id: RoomId,
+        missing_count: u32,
+    },
+    /// The sender hears none of the players who play in this room.
+    UnreachedReplica {
+        room_id: RoomId,
+    },
+}
+
+impl RepairMessage {
+    pub fn encode(&self, writer: &mut impl Writer) {
+        match *self {
+            Self::Suspicion(member_id) => {
+                writer.write_u8(SUSPICION);
+                member_id.encode(writer);
+            }
+            Self::ReservationRequest(request) => {
+                writer.write_u8(RESERVATION_REQUEST);
+                writer.write_u64(request.room_id.0);
+                writer.write_u32(request.cost);
+                writer.write_u8(match request.priority {
+                    ReplicaPriority::Rebalancing | ReplicaPriority::Creation | ReplicaPriority::MissingZone => 0,
+                    ReplicaPriority::Repair => 1,
+                    ReplicaPriority::LeaderPreference => 2,
+                });
+                request.follower.encode(writer);
+                // `c8de75d` ignores this field, and takes the request for a rebalancing.
+                writer.write_bool(request.priority == ReplicaPriority::MissingZone);
+            }
+            Self::ReservationReply { room_id, is_granted } => {
+                writer.write_u8(RESERVATION_REPLY);
+                writer.write_u64(room_id.0);
+                writer.write_bool(is_granted);
+            }
+            Self::ReadinessRequest(ReadinessRequest { running_node_count, spare_cost, probe }) => {
+                writer.write_u8(READINESS_REQUEST);
+                writer.write_u32(running_node_count);
+                writer.write_u32(spare_cost);
+                probe.inspect(|probe| probe.encode(writer));
+            }
+            Self::ReadinessReply { probe, blocker } => {
+                writer.write_u8(READINESS_REPLY);
+                probe.encode(writer);
+                ReadinessBlocker::encode_optional(blocker, writer);
+            }
+            Self::ReadinessConfirmation { is_complete } => {
+                writer.write_u8(READINESS_CONFIRMATION);
+                writer.write_bool(is_complete);
+            }
+            Self::DrainConfirmation { room_id } => {
+                writer.write_u8(DRAIN_CONFIRMATION);
+                writer.write_u64(room_id.0);
+            }
+            Self::UnreachedReplica { room_id } => {
+                writer.write_u8(UNREACHED_REPLICA);
+                writer.write_u64(room_id.0);
+            }
+            Self::PrefixProgress { room_id, missing_count } => {
+                writer.write_u8(PREFIX_PROGRESS);
+                writer.write_u64(room_id.0);
+                writer.write_u32(missing_count);
+            }
+        }
+    }
+
+    pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(match reader.read_u8()? {
+            SUSPICION => Self::Suspicion(MemberId::decode(reader)?),
+            RESERVATION_REQUEST => Self::ReservationRequest(ReservationRequest::decode(reader)?),
+            RESERVATION_REPLY => {
+                Self::ReservationReply { room_id: RoomId(reader.read_u64()?), is_granted: reader.read_bool()? }
+            }
+            READINESS_REQUEST => Self::ReadinessRequest(ReadinessRequest {
+                running_node_count: reader.read_u32()?,
+                spare_cost: if reader.is_empty() { 0 } else { reader.read_u32()? },
+                probe: if reader.is_empty() { None } else { Some(ReadinessProbe::decode(reader)?) },
+            }),
+            READINESS_REPLY => Self::ReadinessReply {
+                probe: ReadinessProbe::decode(reader)?,
+                blocker: ReadinessBlocker::decode_optional(reader)?,
+            },
+            READINESS_CONFIRMATION => {
+                Self::ReadinessConfirmation { is_complete: !reader.is_empty() && reader.read_bool()? }
+            }
+            DRAIN_CONFIRMATION => Self::DrainConfirmation { room_id: RoomId(reader.read_u64()?) },
+            UNREACHED_REPLICA => Self::UnreachedReplica { room_id: RoomId(reader.read_u64()?) },
+            PREFIX_PROGRESS => {
+                Self::PrefixProgress { room_id: RoomId(reader.read_u64()?), missing_count: reader.read_u32()? }
+            }
+            _ => return Err(DecodeError::Invalid("repair message kind")),
+        })
+    }
+}

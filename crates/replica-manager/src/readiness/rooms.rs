@@ -1,0 +1,166 @@
+//! Which rooms keep a starting node unready.
+
+use framelog_cluster::{Cluster, get_room_cost};
+use framelog_protocol::{Member, MemberId};
+use framelog_replication::Recoverability;
+
+use super::find_running_member;
+use crate::leaderless_rooms::{find_silent_member, has_left_for_good};
+use crate::message::ReadinessRequest;
+use crate::redundancy::{CopyDefect, Redundancy};
+use crate::{NodeView, ReadinessBlocker, ReadinessError, RoomSummary};
+
+/// The default pause timeout of clients.
+const MAX_AWAITED_PAUSE_US: u64 = 60_000_000;
+/// A recovery that is possible without a client takes less.
+const MAX_AWAITED_RECOVERY_US: u64 = 5_000_000;
+
+/// Finds what a starting node lacks among the local rooms and replays.
+#[derive(Clone, Copy)]
+pub(crate) struct CopyCheck<'a> {
+    pub view: NodeView<'a>,
+    pub cluster: &'a Cluster,
+    pub redundancy: &'a Redundancy,
+}
+
+impl CopyCheck<'_> {
+    pub fn find_local_error(&self) -> Option<ReadinessError> {
+        let local = self.view.get_local();
+        let has_data = || self.view.iter_rooms().next().is_some() || self.cluster.get_metrics().archived_room_count > 0;
+        if self.cluster.is_catching_up() {
+            Some(ReadinessError::CatchingUp)
+        } else if let Some(blocker) = self.find_missing_copies(local, self.cluster.get_spare_cost()) {
+            Some(ReadinessError::Blocked(local.id.node_id, blocker))
+        } else {
+            // The next step of a deploy with empty disks would leave one copy. The other server still gets API requests.
+            let has_new_disk = self.view.wal.get_boot_ids().len() == 1;
+            (has_new_disk && self.cluster.count_staying_servers() < 3 && has_data())
+                .then_some(ReadinessError::NoThirdServer)
+        }
+    }
+
+    pub fn find_blocker(&self, member_id: MemberId, request: ReadinessRequest) -> Option<ReadinessBlocker> {
+        // A node that knows fewer nodes does not ask all of them.
+        let is_view_shared = request.running_node_count as usize >= self.cluster.iter_running_members().count();
+        let Some(member) = find_running_member(self.cluster, member_id).filter(|_| is_view_shared) else {
+            return Some(ReadinessBlocker::MemberList);
+        };
+        self.find_missing_copies(&member, request.spare_cost)
+            .or_else(|| self.cluster.is_seeking_copyset_in(member.zone).then_some(ReadinessBlocker::Copyset))
+    }
+
+    fn find_missing_copies(&self, member: &Member, spare_cost: u32) -> Option<ReadinessBlocker> {
+        if self.cluster.is_in_minority() {
+            return Some(ReadinessBlocker::Minority);
+        }
+        self.find_awaited_room(member, spare_cost).or_else(|| {
+            let replay_count = self.cluster.count_replays_awaiting(member.id) as u32;
+            (replay_count > 0).then_some(ReadinessBlocker::Replays { replay_count })
+        })
+    }
+
+    /// Returns a room that keeps `member` unready.
+    fn find_awaited_room(&self, member: &Member, spare_cost: u32) -> Option<ReadinessBlocker> {
+        // Two servers cannot hold a third copy, and must still get API requests.
+        let can_repair = self.cluster.count_staying_servers() >= 3;
+        let is_awaited = |&summary: &RoomSummary| {
+            self.is_awaiting_copy(summary, member.id)
+                || can_repair
+                    && (self.is_missing_any_copy(summary) || self.is_awaiting_zone(summary, member, spare_cost))
+        };
+        let summary @ RoomSummary { room_id, room, .. } = self.view.iter_rooms().find(is_awaited)?;
+        Some(match room.get_leaderless_since_us() {
+            None if self.is_awaiting_zone(summary, member, spare_cost) => ReadinessBlocker::MissingZone(room_id),
+            _ if room.get_ended_us().is_some() => ReadinessBlocker::EndedRoom(room_id),
+            None => ReadinessBlocker::LiveRoom(room_id),
+            Some(_) => match find_silent_member(self.cluster, self.view.get_local().id.node_id, room.get_replica()) {
+                Some(node_id) => ReadinessBlocker::SilentMember(room_id, node_id),
+                None => ReadinessBlocker::LeaderlessRoom(room_id),
+            },
+        })
+    }
+
+    /// Returns whether the room has two replicas in one zone, which a deploy may wipe next, and none in that of `member`.
+    /// Only a cost above `spare_cost` exempts it. See journal/ops-ready-while-rooms-share-a-zone.md.
+    fn is_awaiting_zone(&self, summary: RoomSummary, member: &Member, spare_cost: u32) -> bool {
+        let (now_us, room, replica) = (self.view.now_us, summary.room, summary.get_replica());
+        (room.get_ended_us().is_none() || room.has_undelivered_frames(now_us) || summary.needs_repair_after_end(now_us))
+            && room.get_leaderless_since_us().is_none_or(|since_us| now_us <= since_us + MAX_AWAITED_RECOVERY_US)
+            && replica.is_voter(self.view.get_local().id)
+            && room.get_history().is_some_and(|history| get_room_cost(history.get_settings()) <= spare_cost)
+            && replica.get_members().all(|voter| voter.zone != member.zone)
+            && summary.has_doubled_zone()
+    }
+
+    /// Returns whether some voter lacks its copy or its prefix. Followers check what they can see, because leadership
+    /// may move to a node that has confirmed already.
+    fn is_missing_any_copy(&self, summary: RoomSummary) -> bool {
+        let (room, replica) = (summary.room, summary.get_replica());
+        let has_stopped =
+            |voter: &Member| self.cluster.get_member(voter.id.node_id).is_none_or(|member| member.id != voter.id);
+        if room.get_ended_us().is_some() {
+            // No repair is possible without a majority of the voters' nodes.
+            let is_running = |voter: &&Member| self.cluster.get_member(voter.id.node_id).is_some();
+            return room.has_undelivered_frames(self.view.now_us)
+                && replica.get_members().filter(is_running).count() >= 2
+                && replica.get_members().any(has_stopped)
+                || self.cluster.needs_entries(summary.room_id) && !replica.is_prefix_replicated();
+        }
+        let is_defective = |voter: &Member| match replica.is_leader() {
+            // A busy leader always has a new room whose entry 0 is in flight.
+            true => self
+                .redundancy
+                .find_defect(self.view, summary, voter.id)
+                .is_some_and(|defect| defect != CopyDefect::Lagging || summary.length_samples.has_older_sample()),
+            false => self.view.detector.is_suspected(voter.id),
+        };
+        replica.get_leader().is_some()
+            && replica.is_voter(self.view.get_local().id)
+            && (!replica.is_prefix_replicated()
+                || replica.get_members().any(|voter| has_stopped(voter) || is_defective(voter)))
+    }
+
+    /// Returns false if the room has no leader, and either cannot get one or has lost nothing at `member_id`. The
+    /// timeouts only prolong the wait, for a recovery that may be about to succeed.
+    fn is_recovery_awaited(&self, summary: RoomSummary, member_id: MemberId) -> bool {
+        let (room, replica, local_id) = (summary.room, summary.get_replica(), self.view.get_local().id);
+        let Some(since_us) = room.get_leaderless_since_us() else { return true };
+        let has_answered = member_id == local_id || replica.has_answer(member_id);
+        let has_kept_log = member_id == local_id || replica.has_kept_log(member_id);
+        let min_wait_us = match replica.get_recoverability().filter(|_| !self.cluster.has_result(summary.room_id)) {
+            Some(Recoverability::Unknown) if !has_answered => return true,
+            None | Some(Recoverability::Unrecoverable) => MAX_AWAITED_RECOVERY_US,
+            _ if replica.is_log_ruled_out() => MAX_AWAITED_RECOVERY_US,
+            _ if replica.is_last_log(local_id.node_id, |node_id| has_left_for_good(self.cluster, node_id)) => {
+                MAX_AWAITED_RECOVERY_US
+            }
+            // Otherwise one absent player would stop the whole cluster's room creation after a power loss.
+            _ if room.is_checking_history(self.view.now_us) && replica.are_peer_logs_intact() => {
+                MAX_AWAITED_RECOVERY_US
+            }
+            Some(Recoverability::Recoverable) => return true,
+            _ if !has_kept_log => return true,
+            Some(Recoverability::Unknown) if room.get_connection_count() == 0 => MAX_AWAITED_RECOVERY_US,
+            _ => MAX_AWAITED_PAUSE_US,
+        };
+        self.view.now_us <= since_us + min_wait_us
+    }
+
+    /// Returns whether the room counts on a copy at the node of `member_id` that this run of it does not have yet.
+    fn is_awaiting_copy(&self, summary: RoomSummary, member_id: MemberId) -> bool {
+        let (now_us, room, replica) = (self.view.now_us, summary.room, summary.get_replica());
+        let has_earlier_run =
+            replica.get_members().any(|voter| voter.id.node_id == member_id.node_id && voter.id != member_id);
+        if room.get_ended_us().is_some() {
+            return has_earlier_run && room.has_undelivered_frames(now_us);
+        }
+        if !self.is_recovery_awaited(summary, member_id) {
+            return false;
+        }
+        let is_defective =
+            || replica.is_leader() && self.redundancy.find_defect(self.view, summary, member_id).is_some();
+        has_earlier_run
+            || replica.is_voter(member_id)
+                && (replica.is_changing_membership() || !replica.is_prefix_replicated() || is_defective())
+    }
+}

@@ -1,0 +1,190 @@
+//! Which copies of a live room count. Repair, drains, readiness and the metrics all use this one predicate:
+//!
+//! **A copy counts while it syncs recent entries and could form a majority with each of the other two.**
+//!
+//! The leader decides. It has each voter's acknowledgements, its own links, and the followers' reports on the link
+//! between them. See journal/copies-that-count.md.
+
+use std::collections::BTreeSet;
+
+use framelog_cluster::Cluster;
+use framelog_peer::Peer;
+use framelog_protocol::{Member, MemberId, RoomId};
+use rustc_hash::FxHashMap;
+
+use crate::{Action, NodeView, RepairMessage, RoomSummary};
+
+const REPORT_INTERVAL_US: u64 = 100_000;
+/// A report holds until this many have been lost in a row.
+const REPORT_LIFETIME_US: u64 = 5 * REPORT_INTERVAL_US;
+/// A silence of this length counts against a node's stability. A shorter one may be a false alarm.
+const MIN_OUTAGE_US: u64 = 500_000;
+
+/// Why a voter's copy does not count, the most severe last.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum CopyDefect {
+    /// It has not synced an entry that is over a second old.
+    Lagging,
+    /// It has no link to the other follower.
+    Disconnected,
+    /// It has no link to the leader, or its disk hangs.
+    Suspected,
+}
+
+/// What peers have reported, each with its expiry.
+#[derive(Debug, Default)]
+pub(crate) struct Redundancy {
+    /// Keyed by the reporter and the member that it suspects.
+    suspicions: FxHashMap<(MemberId, MemberId), u64>,
+    /// Keyed by the leader and a room that it led when it confirmed.
+    drain_confirmations: FxHashMap<(MemberId, RoomId), u64>,
+    /// When this node last sent its own reports.
+    sent_us: u64,
+}
+
+impl Redundancy {
+    fn is_link_down(&self, first: MemberId, second: MemberId) -> bool {
+        self.suspicions.contains_key(&(first, second)) || self.suspicions.contains_key(&(second, first))
+    }
+
+    /// Returns how many reports name a link of `member_id`.
+    pub fn count_suspicions(&self, member_id: MemberId) -> usize {
+        self.suspicions.keys().filter(|(reporter, suspect)| [*reporter, *suspect].contains(&member_id)).count()
+    }
+
+    pub fn add_suspicion(&mut self, now_us: u64, reporter_id: MemberId, suspect_id: MemberId) {
+        self.suspicions.insert((reporter_id, suspect_id), now_us + REPORT_LIFETIME_US);
+    }
+
+    pub fn add_drain_confirmation(&mut self, now_us: u64, leader_id: MemberId, room_id: RoomId) {
+        self.drain_confirmations.insert((leader_id, room_id), now_us + REPORT_LIFETIME_US);
+    }
+
+    /// Returns why the copy of `voter_id` does not count. This node must lead the room.
+    pub fn find_defect(&self, view: NodeView, summary: RoomSummary, voter_id: MemberId) -> Option<CopyDefect> {
+        self.find_defect_without(view, summary, voter_id, None)
+    }
+
+    fn find_defect_without(
+        &self,
+        view: NodeView,
+        summary: RoomSummary,
+        voter_id: MemberId,
+        ignored_id: Option<MemberId>,
+    ) -> Option<CopyDefect> {
+        let (detector, replica) = (view.detector, summary.get_replica());
+        let Some(lag) = replica.get_peer_lag(voter_id) else {
+            return view.health.is_sync_overdue().then_some(CopyDefect::Lagging);
+        };
+        // A link to a suspected voter is that voter's defect.
+        let is_disconnected_from = |other: &Member| {
+            self.is_link_down(voter_id, other.id) && Some(other.id) != ignored_id && !detector.is_suspected(other.id)
+        };
+        if detector.is_suspected(voter_id) {
+            Some(CopyDefect::Suspected)
+        } else if replica.get_members().any(is_disconnected_from) {
+            Some(CopyDefect::Disconnected)
+        } else {
+            let synced_length = replica.get_log().get_length() - lag;
+            (synced_length < summary.length_samples.get_due_length(replica)).then_some(CopyDefect::Lagging)
+        }
+    }
+
+    /// Returns whether the copy of `voter_id` does not count, or its node keeps failing. This node must lead the room.
+    pub fn is_voter_failing(
+        &self,
+        view: NodeView,
+        cluster: &Cluster,
+        summary: RoomSummary,
+        voter_id: MemberId,
+    ) -> bool {
+        self.find_defect(view, summary, voter_id).is_some() || cluster.is_unstable(voter_id.node_id)
+    }
+
+    /// Returns whether this leader suspects a follower that the other one does not. Its own sync is then part of each commit,
+    /// and would not be under that follower.
+    pub fn has_better_connected_follower(&self, view: NodeView, summary: RoomSummary) -> bool {
+        let voters = || summary.get_replica().get_members().map(|voter| voter.id);
+        let mut suspects = voters().filter(|id| view.detector.is_suspected(*id));
+        suspects.any(|suspect_id| !voters().any(|id| self.suspicions.contains_key(&(id, suspect_id))))
+    }
+
+    /// Returns whether a room that this node leads has three copies that count.
+    pub fn is_fully_replicated(&self, view: NodeView, summary: RoomSummary) -> bool {
+        let replica = summary.get_replica();
+        !replica.is_changing_membership()
+            && replica.is_prefix_replicated()
+            && replica.get_members().all(|voter| self.find_defect(view, summary, voter.id).is_none())
+    }
+
+    /// Returns whether a room that this node leads goes on if the voter `leaving_id` exits, and is moving no replica.
+    fn is_dispensable(&self, view: NodeView, summary: RoomSummary, leaving_id: MemberId) -> bool {
+        let replica = summary.get_replica();
+        let is_staying = |voter: &Member| {
+            let peer = view.detector.get_peer(voter.id);
+            !peer.map_or(view.get_condition(), |peer| peer.condition).is_draining
+                && self.find_defect_without(view, summary, voter.id, Some(leaving_id)).is_none()
+        };
+        !replica.is_changing_membership()
+            && replica.is_prefix_replicated()
+            // Both postpone a move.
+            && !summary.room.has_connecting_spectators(view.now_us)
+            && !summary.room.is_taking_over(view.now_us)
+            && replica.get_members().all(|voter| voter.id == leaving_id || is_staying(voter))
+    }
+
+    /// Returns whether this draining node has no vote, or another leader has confirmed that the other two copies count.
+    pub fn is_replica_handed_over(&self, view: NodeView, summary: RoomSummary) -> bool {
+        let (room_id, replica) = (summary.room_id, summary.get_replica());
+        let is_confirmed = |leader: &Member| self.drain_confirmations.contains_key(&(leader.id, room_id));
+        !replica.is_voter(view.get_local().id)
+            || !replica.is_changing_membership() && replica.get_leader().is_some_and(is_confirmed)
+    }
+
+    /// Tells the peers whom this node suspects, and each draining peer whether it may exit. `is_moving` holds for a room
+    /// with a move that this node leads.
+    pub fn exchange_reports(
+        &mut self,
+        view: NodeView,
+        cluster: &mut Cluster,
+        is_moving: impl Fn(RoomId) -> bool,
+    ) -> Vec<Action> {
+        let now_us = view.now_us;
+        if now_us < self.sent_us + REPORT_INTERVAL_US {
+            return Vec::new();
+        }
+        let previous_us = std::mem::replace(&mut self.sent_us, now_us);
+        self.suspicions.retain(|_, expiry_us| now_us < *expiry_us);
+        self.drain_confirmations.retain(|_, expiry_us| now_us < *expiry_us);
+        let peers = view.detector.get_peers().filter(|peer| peer.is_monitored(now_us));
+        let (suspects, live_peers): (Vec<_>, Vec<_>) = peers.partition(|peer| peer.suspected_since_us.is_some());
+        let mut messages = Vec::new();
+        for peer in &live_peers {
+            messages.extend(suspects.iter().map(|suspect| (peer.member, RepairMessage::Suspicion(suspect.member.id))));
+            let is_voter =
+                |summary: &RoomSummary| summary.is_live_and_led() && summary.get_replica().is_voter(peer.member.id);
+            let iter_rooms = || view.iter_rooms().filter(is_voter);
+            // While some rooms move, the others may be queued for a move.
+            if peer.condition.is_draining && !iter_rooms().any(|summary| is_moving(summary.room_id)) {
+                let room_ids = iter_rooms()
+                    .filter(|summary| self.is_dispensable(view, *summary, peer.member.id))
+                    .map(|summary| summary.room_id);
+                messages.extend(room_ids.map(|room_id| (peer.member, RepairMessage::DrainConfirmation { room_id })));
+            }
+        }
+        // If most servers are silent, the fault is probably this node's. A live server may have silent earlier boots.
+        let collect_servers =
+            |peers: &[&Peer]| BTreeSet::from_iter(peers.iter().map(|peer| peer.member.id.node_id.server_id));
+        let live_servers = collect_servers(&live_peers);
+        let is_remote_fault = collect_servers(&suspects).difference(&live_servers).count() <= live_servers.len();
+        // A failover congests the link of colocated players, so one silence of their server causes the next ones.
+        let is_counted = |peer: &&&Peer| is_remote_fault && !peer.condition.is_draining && !peer.has_colocated_players;
+        for suspect in suspects.iter().filter(is_counted) {
+            let outage_us = suspect.suspected_since_us.map(|since_us| since_us + MIN_OUTAGE_US);
+            if suspect.has_echoed && outage_us.is_some_and(|outage_us| (previous_us..now_us).contains(&outage_us)) {
+                cluster.record_outage(now_us, suspect.member.id.node_id);
+            }
+        }
+        messages.into_iter().map(|(recipient, message)| Action::Send { recipient, message }).collect()
+    }
+}

@@ -1,0 +1,15 @@
+//! What a node stores of its rooms. No I/O: WAL batches are polled, and file work goes through a file queue.
+//!
+//! | Component | Owns |
+//! |---|---|
+//! | [`WalBatches`] | The open batch, the boot list, and the oldest batch that each room needs |
+//! | [`HistoryStore`] | The entries that have left memory: their files, their cache and their repair |
+
+mod history;
+mod wal_batches;
+mod wal_format;
+mod wal_rooms;
+
+pub use history::{HistoryConfig, HistoryCounters, HistoryHost, HistoryStore, PrefixUpdate};
+pub use wal_batches::{WalBatches, count_c8de75d_boots};
+pub use wal_rooms::WalRooms;
