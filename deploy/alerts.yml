@@ -1,4 +1,6 @@
 # Prometheus alert rules for servers scraped as job "framelog". docs/operations.md says what to do for each.
+# They work with scrape and evaluation intervals of up to a minute: each range holds two samples even if a scrape fails.
+# `increase` misses what a counter had at its first scrape, so the rules on rare events also match a new series.
 groups:
   - name: framelog
     rules:
@@ -7,8 +9,14 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} does not answer." }
+      - alert: FramelogNoServers
+        expr: absent(up{job="framelog"})
+        for: 2m
+        labels: { severity: critical }
+        annotations: { summary: "Prometheus has no target in the job framelog." }
       - alert: FramelogRoomsPaused
-        expr: min_over_time(framelog_paused_rooms[30s]) > 0
+        expr: framelog_paused_rooms > 0
+        for: 30s
         labels: { severity: critical }
         annotations: { summary: "{{ $value }} rooms on {{ $labels.instance }} cannot confirm frames." }
       - alert: FramelogUnderReplicated
@@ -17,7 +25,9 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "{{ $value }} rooms led by {{ $labels.instance }} would pause at one more failure." }
       - alert: FramelogRoomsLost
-        expr: increase(framelog_lost_rooms_total[15m]) > 0
+        expr: >-
+          increase(framelog_lost_rooms_total[15m]) > 0
+          or (framelog_lost_rooms_total > 0 unless framelog_lost_rooms_total offset 15m)
         labels: { severity: critical }
         annotations: { summary: "Players had confirmed frames that the disks of {{ $labels.instance }} and its peers lack." }
       - alert: FramelogReplaysUnderReplicated
@@ -26,12 +36,13 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "{{ $value }} replays on {{ $labels.instance }} have fewer than three copies." }
       - alert: FramelogRefusingRooms
-        expr: sum(rate(framelog_refused_rooms_total[2m])) > 0.01 * sum(rate(framelog_created_rooms_total[2m]))
+        expr: sum(rate(framelog_refused_rooms_total[3m])) > 0.01 * sum(rate(framelog_created_rooms_total[3m]))
         for: 2m
         labels: { severity: critical }
         annotations: { summary: "Over 1% of room creations are refused." }
       - alert: FramelogEventLoopBusy
-        expr: rate(framelog_turn_duration_seconds_sum[2m]) > 0.65
+        # After a failed scrape, `rate` does not extrapolate to the end of its range, and is too low.
+        expr: avg_over_time(irate(framelog_turn_duration_seconds_sum[3m])[3m:1m]) > 0.65
         for: 10m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} has too little CPU left to absorb the loss of a zone." }
@@ -63,15 +74,19 @@ groups:
         labels: { severity: critical }
         annotations: { summary: "Players cannot reach {{ $labels.instance }} at the address that it advertises." }
       - alert: FramelogFalseSuspicions
-        expr: increase(framelog_false_suspicions_total[15m]) > 20
+        expr: >-
+          increase(framelog_false_suspicions_total[15m]) > 20
+          or (framelog_false_suspicions_total > 20 unless framelog_false_suspicions_total offset 15m)
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} keeps suspecting peers that are alive." }
       - alert: FramelogIncompatiblePeer
-        expr: rate(framelog_peer_incompatible_datagrams_total[2m]) > 0
-        for: 2m
+        expr: rate(framelog_peer_incompatible_datagrams_total[3m]) > 0
+        for: 3m
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} gets datagrams of another version or cluster secret." }
       - alert: FramelogArchiveErrors
-        expr: increase(framelog_archive_errors_total[10m]) > 0
+        expr: >-
+          increase(framelog_archive_errors_total[10m]) > 0
+          or (framelog_archive_errors_total > 0 unless framelog_archive_errors_total offset 10m)
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} cannot read or write replay files." }
