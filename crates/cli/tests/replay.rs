@@ -3,11 +3,16 @@
 use std::process::{Command, Output};
 
 use framelog_protocol::{
-    Creation, End, EndReason, Entry, FrameDelta, Replay, RoomId, RoomSettings, SeatSet, SlotKind, SlotKinds, Writer,
+    Creation, Desync, End, EndReason, Entry, FrameDelta, Replay, RoomId, RoomSettings, SeatSet, SlotKind, SlotKinds,
+    Writer,
 };
 
 /// Returns a two-frame match in which seat 1 is late for frame 1.
 fn encode_replay() -> Vec<u8> {
+    encode_replay_with_desync(None)
+}
+
+fn encode_replay_with_desync(desync: Option<Desync>) -> Vec<u8> {
     let settings = RoomSettings::new(2, 60, 1).with_join_timeout_ms(1000).with_frame_limit(2);
     let mut kinds = SlotKinds::default();
     kinds.set(1, SlotKind::Late);
@@ -16,10 +21,10 @@ fn encode_replay() -> Vec<u8> {
         Entry::Started,
         Entry::Frame(FrameDelta { kinds: None, changed_seats: SeatSet::from_count(2), changed_inputs: &[0xab, 2] }),
         Entry::Frame(FrameDelta { kinds: Some(kinds), changed_seats: SeatSet::EMPTY, changed_inputs: &[] }),
-        Entry::Ended(End { reason: EndReason::FrameLimit, last_agreed_frame: Some(1), reporting_seats: SeatSet(3) }),
     ];
+    let end = End { reason: EndReason::FrameLimit, last_agreed_frame: Some(1), reporting_seats: SeatSet(3) };
     let mut stream = Vec::new();
-    for entry in entries {
+    for entry in entries.into_iter().chain(desync.map(Entry::Desync)).chain([Entry::Ended(end)]) {
         let mut payload = Vec::new();
         entry.encode(&mut payload);
         stream.write_prefixed(&payload);
@@ -56,4 +61,13 @@ fn verify_rejects_a_damaged_file_and_another_history() {
     let output = run_replay(&["verify"], &file);
     assert_eq!(output.status.code(), Some(1));
     assert!(String::from_utf8(output.stderr).unwrap().contains("corrupt or truncated"));
+}
+
+#[test]
+fn inspect_prints_no_agreed_frame_for_a_match_with_a_desync() {
+    for (desync, expected) in [(None, Some(1)), (Some(Desync { frame: 0, minority: SeatSet(3) }), None)] {
+        let output = run_replay(&["inspect"], &encode_replay_with_desync(desync));
+        let summary: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
+        assert_eq!(summary["last_agreed_checksum_frame"].as_u64(), expected);
+    }
 }

@@ -24,9 +24,9 @@ pub enum StoredChecksums {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum ChecksumAgreement {
-    /// No checksums differed, but a seat was silent, or no seat played to a last frame.
+    /// No checksums differed, but a seat was silent, no seat played to a last frame, or no two games reported one frame.
     Unreported,
-    /// No checksums differed, and every seat that was still held at the end reported one for the last frame.
+    /// Checksums were compared and none differed, and every seat still held at the end reported one for the last frame.
     Agreed,
     Disagreed,
 }
@@ -57,7 +57,7 @@ impl RoomInfo {
         let silent_seats: SeatSet = (0..self.seats.len().min(MAX_SEAT_COUNT)).filter(is_silent).collect();
         let (agreement, last_agreed_frame) = match self.desync {
             Some(_) => (ChecksumAgreement::Disagreed, None),
-            None if silent_seats.is_empty() && !reporting_seats.is_empty() => {
+            None if silent_seats.is_empty() && !reporting_seats.is_empty() && last_agreed_frame.is_some() => {
                 (ChecksumAgreement::Agreed, last_agreed_frame)
             }
             None => (ChecksumAgreement::Unreported, last_agreed_frame),

@@ -106,6 +106,7 @@ pub struct MatchResult {
     pub last_frame: Option<u32>,
     pub history_hash: String,
     pub checksum_agreement: String,
+    pub last_agreed_frame: Option<u32>,
     pub differing_seats: Vec<usize>,
     pub silent_seats: Vec<usize>,
 }

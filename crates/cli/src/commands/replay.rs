@@ -159,7 +159,7 @@ fn summarize_replay(file: &[u8], simulates_arena: bool) -> anyhow::Result<serde_
         "frame_count": history.get_frame_count(),
         "end_reason": end.reason,
         "history_hash": format!("{:016x}", history.get_hash()),
-        "last_agreed_checksum_frame": end.last_agreed_frame,
+        "last_agreed_checksum_frame": end.last_agreed_frame.filter(|_| history.get_desync().is_none()),
         "desync": history.get_desync().map(|desync| {
             json!({ "frame": desync.frame, "minority_seats": desync.minority.iter().collect::<Vec<_>>() })
         }),

@@ -463,7 +463,7 @@ fn a_seat_that_was_never_claimed_is_not_silent_in_a_result() {
     world.run_for_ms(2500);
     world.players[0].session.submit_outcome(0, "seat 0 wins").unwrap();
     world.run_for_ms(1000);
-    assert_eq!(assert_verdict(&mut world, (Agreed, &[], &[])).outcomes.unwrap().silent_seats, SeatSet::EMPTY);
+    assert_eq!(assert_verdict(&mut world, (Unreported, &[], &[])).outcomes.unwrap().silent_seats, SeatSet::EMPTY);
 }
 
 #[test]
@@ -495,6 +495,16 @@ fn last_agreed_frame_is_the_last_that_two_games_reported() {
         let verdict = assert_verdict(&mut world, (Agreed, &[], &[])).get_checksum_verdict().unwrap();
         assert!(matches!(verdict.last_agreed_frame, Some(180..=200)), "{verdict:?}");
     }
+}
+
+#[test]
+fn a_duel_that_only_one_player_joined_is_not_agreed() {
+    let settings = SETTINGS.with_seat_count(2).with_frame_limit(FRAME_LIMIT).with_join_timeout_ms(500);
+    let mut world = World::with_players(settings, SessionConfig::default());
+    world.players.remove(1);
+    run_until_frame_count(&mut world, FRAME_LIMIT);
+    world.run_for_ms(2000);
+    assert_verdict(&mut world, (Unreported, &[], &[]));
 }
 
 #[test]

@@ -290,7 +290,8 @@ impl RoomChecker<'_> {
         for result in results {
             require!(self, "P21", result.last_frame == Some(frame_limit - 1), "wrong last_frame in {result:?}");
             let names_no_seat = result.differing_seats.is_empty() && result.silent_seats.is_empty();
-            require!(self, "P30", (result.checksum_agreement == "agreed") == names_no_seat, "inconsistent {result:?}");
+            let is_agreed = names_no_seat && result.last_agreed_frame.is_some();
+            require!(self, "P30", (result.checksum_agreement == "agreed") == is_agreed, "inconsistent {result:?}");
             for client in clients.iter().filter(|client| client.outcome == Outcome::Ended) {
                 let Some(seat) = client.seat else { continue };
                 let is_correct = client.last_frame_checksum == client.frames.last().map(|confirmed| confirmed.state);

@@ -32,8 +32,12 @@ fn create_record(first_missed_frame: u32) -> Record {
         is_server_healthy: true,
         ..Default::default()
     };
-    let result =
-        MatchResult { last_frame: Some(FRAME_COUNT - 1), checksum_agreement: "agreed".into(), ..Default::default() };
+    let result = MatchResult {
+        last_frame: Some(FRAME_COUNT - 1),
+        last_agreed_frame: Some(FRAME_COUNT - 1),
+        checksum_agreement: "agreed".into(),
+        ..Default::default()
+    };
     let room = RoomRecord {
         frame_limit: FRAME_COUNT,
         room_ids: ["a".into()].into(),
