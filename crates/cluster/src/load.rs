@@ -131,7 +131,8 @@ pub struct NodeLoad {
     pub followed_cost: u32,
     /// [`crate::ClusterConfig::room_capacity`] of the node.
     pub room_capacity: u32,
-    /// False while the node is draining or overloaded, or its disk or its client address is unusable.
+    /// False while the node is draining or overloaded, or its disk or its client address is unusable. In a cluster
+    /// status, it is also false if the node is too full to lead another standard room.
     pub is_accepting_rooms: bool,
     /// Its event loop, disk or links are slower than its peers', so it gets only rooms that no other node can take.
     #[serde(default)]

@@ -7,7 +7,7 @@ use rand::Rng;
 
 use crate::archived_result::find_archived_evidence;
 use crate::directory::{Ballot, KeyBinding, KeyEvidence};
-use crate::load::get_room_cost;
+use crate::load::{NodeLoad, STANDARD_ROOM_COST, get_room_cost};
 use crate::message::{Batch, Caller, Context, OwnerDetails, Reply, Request, SearchDetails};
 use crate::operation::Coordination;
 use crate::state::{MAX_OPERATION_COUNT, State};
@@ -129,7 +129,11 @@ impl State {
                 let describe_room = || Some(Box::new(RoomInfo::new(room_id, context.host.get_room(room_id)?)));
                 Reply::Controlled(result.map(|frame| Some((frame?, describe_room()?))))
             }
-            Request::GetLoad => Reply::Load(self.get_load(context.host)),
+            Request::GetLoad => {
+                let planner = self.create_planner(context.host);
+                let is_accepting_rooms = planner.local_load.can_lead(STANDARD_ROOM_COST, planner.admission_share);
+                Reply::Load(NodeLoad { is_accepting_rooms, ..planner.local_load })
+            }
             Request::ListRooms(request) => {
                 self.build_scan_reply(Batch::Rooms(self.list_local_rooms(context.host, request)))
             }

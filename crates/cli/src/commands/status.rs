@@ -86,8 +86,12 @@ fn format_table(status: &StatusResponse) -> String {
     };
     let room_count: u32 = status.nodes.iter().filter_map(|node| Some(node.load?.led_room_count)).sum();
     format!(
-        "{}\n{room_count} live rooms. {} of {} nodes are down. Server {} (version {}) is {}.",
+        "{}\n{room_count} live rooms. {} {} of {} nodes are down. Server {} (version {}) is {}.",
         rows.iter().map(format_line).collect::<String>(),
+        match status.nodes.iter().filter(|node| node.load.is_some_and(|load| load.is_accepting_rooms)).count() {
+            0 => "No node accepts more: the cluster is full or unavailable.".to_owned(),
+            node_count => format!("{node_count} nodes accept more."),
+        },
         status.nodes.iter().filter(|node| node.state == NodeState::Down).count(),
         status.nodes.len(),
         status.server_id,

@@ -79,6 +79,16 @@ fn status_reports_each_nodes_state_and_load() {
 }
 
 #[test]
+fn status_reports_no_accepting_node_once_the_cluster_refuses_rooms() {
+    let mut network = Network::new(3).with_servers(6);
+    while network.create_rooms(0, 100, 500) > 0 {
+        network.run_for_ms(2000);
+    }
+    let ApiResponse::Status(status) = network.call_api(0, ApiRequest::GetStatus) else { panic!("expected a status") };
+    assert_eq!(Vec::from_iter(status.nodes.iter().map(|node| node.load.unwrap().is_accepting_rooms)), [false; 6]);
+}
+
+#[test]
 fn corrupt_messages_cause_no_panic() {
     let mut network = Network::new(4).with_servers(6);
     for step in 0..3000 {
