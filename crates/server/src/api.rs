@@ -82,11 +82,6 @@ pub struct CommandResponse {
     pub frame: u32,
 }
 
-/// The body of `POST /v1/rooms/{room_id}/end`.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub(crate) struct EndRequest {}
-
 /// The body of `POST /v1/rooms/{room_id}/seats/{seat}/kick`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, expecting = "a JSON object")]

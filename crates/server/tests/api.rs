@@ -173,3 +173,31 @@ fn pages_match_their_schemas_and_invalid_parameters_are_named() {
         }
     }
 }
+
+#[test]
+fn a_parameter_that_would_be_ignored_is_refused() {
+    let directory = tempfile::tempdir().unwrap();
+    let server = TestServer::start(&build_options(1, directory.path())[0]);
+    server.wait_for_success("/healthz");
+    let assert_refused = |response: common::Response, field: &str, path: &str| {
+        assert_eq!((response.status, &response.json["error"]["field"]), (400, &json!(field)), "{path}");
+    };
+    let document = server.call("GET", "/openapi.json", "").json;
+    for (path, methods) in document["paths"].as_object().unwrap().iter().filter(|(path, _)| path.starts_with("/v1")) {
+        let path = path.replace("{room_id}", "0000000000000001").replace("{seat}", "0");
+        for method in ["GET", "POST"].into_iter().filter(|method| !methods[method.to_lowercase()].is_null()) {
+            assert_refused(server.call(method, &format!("{path}?generation=5"), ""), "generation", &path);
+            assert_refused(server.call(method, &path, r#"{"state": "ended"}"#), "state", &path);
+        }
+    }
+    let kick_path = "/v1/rooms/0000000000000001/seats/0/kick";
+    assert_refused(server.call("POST", kick_path, r#"{"generation": 5, "generation": 0}"#), "generation", kick_path);
+    let authorization = ("Authorization", &*format!("Bearer {API_KEY}"));
+    for headers in [&[("Idempotency-Key", "a"), ("Idempotency-Key", "b")][..], &[("X-Idempotency-Key", "a")]] {
+        let response = server.try_call("POST", "/v1/rooms", &[headers, &[authorization]].concat(), VALID_BODY);
+        assert_refused(response.unwrap(), "idempotency_key", headers[0].0);
+    }
+    for path in ["/v1/status?", "/healthz?time=1"] {
+        assert_eq!(server.call("GET", path, "").status, 200, "{path}");
+    }
+}

@@ -3,12 +3,14 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::net::SocketAddr;
 use std::pin::pin;
 use std::time::Duration;
 
 use axum::Router;
 use axum::serve::Listener;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
@@ -32,7 +34,7 @@ pub(crate) async fn serve_connections(
     let mut connections: VecDeque<(JoinHandle<()>, oneshot::Sender<Infallible>)> = VecDeque::new();
     let mut evicted_tasks: VecDeque<JoinHandle<()>> = VecDeque::new();
     loop {
-        let (stream, _) = Listener::accept(&mut listener).await;
+        let (stream, address) = Listener::accept(&mut listener).await;
         connections.retain(|(task, _)| !task.is_finished());
         evicted_tasks.retain(|task| !task.is_finished());
         if connections.len() == max_connection_count {
@@ -44,17 +46,28 @@ pub(crate) async fn serve_connections(
             task.abort();
         }
         let (eviction_sender, eviction) = oneshot::channel();
-        connections.push_back((tokio::spawn(serve_connection(stream, router.clone(), eviction)), eviction_sender));
+        connections
+            .push_back((tokio::spawn(serve_connection(stream, address, router.clone(), eviction)), eviction_sender));
         // The evicted and the aborted connection close their sockets before the next one is accepted.
         tokio::task::yield_now().await;
     }
 }
 
 /// An error ends only this connection, and its caller sees it.
-async fn serve_connection(stream: TcpStream, router: Router, eviction: oneshot::Receiver<Infallible>) {
+async fn serve_connection(
+    stream: TcpStream,
+    address: SocketAddr,
+    router: Router,
+    eviction: oneshot::Receiver<Infallible>,
+) {
     _ = stream.set_nodelay(true);
-    let mut connection =
-        pin!(http1::Builder::new().serve_connection(TokioIo::new(stream), TowerToHyperService::new(router)));
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
+        request.extensions_mut().insert(address);
+        router.call(request)
+    });
+    // A caller may close its sending side after the request. That also keeps a disconnect from cancelling a handler.
+    let mut connection = pin!(http1::Builder::new().half_close(true).serve_connection(TokioIo::new(stream), service));
     tokio::select! {
         biased;
         _ = connection.as_mut() => {}
@@ -77,7 +90,7 @@ mod tests {
 
     const REQUEST: &[u8] = b"GET / HTTP/1.1\r\nconnection: close\r\n\r\n";
 
-    async fn start_server(router: Router, max_connection_count: usize) -> std::net::SocketAddr {
+    async fn start_server(router: Router, max_connection_count: usize) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
         tokio::spawn(serve_connections(listener, router, max_connection_count));
@@ -105,6 +118,16 @@ mod tests {
             stream.write_all(REQUEST).await.unwrap();
             assert!(read_until_closed(stream).await.ends_with("ok"));
         }
+    }
+
+    #[tokio::test]
+    async fn a_caller_that_closes_its_sending_side_gets_its_response() {
+        let respond_slowly = async || tokio::time::sleep(Duration::from_millis(50)).await;
+        let address = start_server(Router::new().route("/", get(respond_slowly)), 1).await;
+        let mut stream = TcpStream::connect(address).await.unwrap();
+        stream.write_all(REQUEST).await.unwrap();
+        stream.shutdown().await.unwrap();
+        assert!(read_until_closed(&mut stream).await.starts_with("HTTP/1.1 200"));
     }
 
     #[tokio::test]

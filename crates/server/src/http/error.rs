@@ -1,16 +1,11 @@
-//! Error responses, and the decoding of request bodies into errors that name the field.
+//! Error responses.
 
 use axum::Json;
-use axum::body::Bytes;
-use axum::extract::rejection::BytesRejection;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use framelog_cluster::{ApiError, UnavailableReason};
 use framelog_protocol::ControlError;
-use serde::de::DeserializeOwned;
-use serde_json::Value;
 
-use super::MAX_BODY_BYTES;
 use crate::api::{ErrorDetail, ErrorResponse};
 
 #[derive(Debug, thiserror::Error)]
@@ -91,54 +86,4 @@ impl IntoResponse for HttpError {
         }
         response
     }
-}
-
-/// JSON has one number type, so `60.0` and `6e1` are the integer 60.
-fn convert_whole_numbers(value: &mut Value) {
-    match value {
-        Value::Array(items) => items.iter_mut().for_each(convert_whole_numbers),
-        Value::Object(fields) => fields.values_mut().for_each(convert_whole_numbers),
-        _ => {
-            if let Some(number) = value.as_f64().filter(|&number| number == f64::from(number as u32)) {
-                *value = (number as u32).into();
-            }
-        }
-    }
-}
-
-/// Decodes a JSON object, whatever the `Content-Type` says. An empty body reads as `{}`.
-pub(crate) fn decode_body<T: DeserializeOwned>(body: Result<Bytes, BytesRejection>) -> Result<T, HttpError> {
-    decode_body_with_limit(body, MAX_BODY_BYTES)
-}
-
-/// Like [`decode_body`], for a route whose body limit is `max_bytes`.
-pub(crate) fn decode_body_with_limit<T: DeserializeOwned>(
-    body: Result<Bytes, BytesRejection>,
-    max_bytes: usize,
-) -> Result<T, HttpError> {
-    let body = body.map_err(|rejection| match rejection.status() {
-        status @ StatusCode::PAYLOAD_TOO_LARGE => {
-            HttpError::new(status, "body_too_large", format!("the request body exceeds {max_bytes} bytes"))
-        }
-        status => HttpError::new(status, "invalid_request", rejection.body_text()),
-    })?;
-    let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii();
-    let object: serde_json::Map<_, _> =
-        serde_json::from_slice(if body.is_empty() { b"{}" } else { body }).map_err(|error| {
-            HttpError::new(
-                StatusCode::BAD_REQUEST,
-                "invalid_request",
-                format!("the request body is not a JSON object: {error}"),
-            )
-        })?;
-    let mut object = Value::Object(object);
-    convert_whole_numbers(&mut object);
-    serde_path_to_error::deserialize(object).map_err(|error| {
-        let (path, message) = (error.path().to_string(), error.inner().to_string());
-        // Serde reports a missing field at its parent, and names it only in the message.
-        match message.strip_prefix("missing field `").map(|rest| rest.trim_end_matches('`')) {
-            Some(field) => HttpError::from_invalid_field(field, format!("{field} is required")),
-            None => HttpError::from_invalid_field(&path, format!("{path}: {message}")),
-        }
-    })
 }

@@ -4,17 +4,19 @@ mod connections;
 mod controls;
 mod error;
 mod pages;
+mod request;
 mod rooms;
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use axum::Router;
 use axum::extract::{DefaultBodyLimit, Request, State};
 use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
+use axum::{Extension, Router};
 use framelog_node::ReadinessError;
 use subtle::ConstantTimeEq;
 
@@ -26,6 +28,14 @@ use crate::thread_handle::ThreadHandle;
 
 const MAX_BODY_BYTES: usize = 16 << 10;
 const OPENAPI_DOCUMENT: &str = include_str!("../../openapi.json");
+
+/// Who sent an authenticated request, for the log.
+#[derive(Clone, Copy)]
+struct Caller {
+    address: SocketAddr,
+    /// The position of its key in `--api-key`.
+    api_key_index: usize,
+}
 
 struct ApiState {
     threads: Vec<ThreadHandle>,
@@ -97,6 +107,7 @@ pub(crate) fn build_router(threads: Vec<ThreadHandle>, api_keys: Vec<Secret>, di
         .route("/v1/rooms/{room_id}/replay", get(rooms::download_replay))
         .route("/v1/results/read", post(pages::read_results).layer(DefaultBodyLimit::max(pages::MAX_FEED_BODY_BYTES)))
         .route("/v1/status", get(rooms::get_status))
+        .route_layer(middleware::from_fn(request::refuse_unused_parameters))
         .route_layer(middleware::from_fn_with_state(state.clone(), authenticate_and_count))
         .route("/healthz", get(check_health))
         .route("/readyz", get(check_readiness))
@@ -114,15 +125,20 @@ pub(crate) fn build_router(threads: Vec<ThreadHandle>, api_keys: Vec<Secret>, di
         .with_state(state)
 }
 
-async fn authenticate_and_count(State(state): State<Arc<ApiState>>, request: Request, next: Next) -> Response {
+async fn authenticate_and_count(
+    State(state): State<Arc<ApiState>>,
+    Extension(address): Extension<SocketAddr>,
+    mut request: Request,
+    next: Next,
+) -> Response {
     let credentials =
         request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
-    let is_authorized = credentials.is_some_and(|(scheme, key)| {
-        let is_known_key =
-            state.api_keys.iter().any(|known| known.get_text().as_bytes().ct_eq(key.trim_ascii()).into());
-        scheme.eq_ignore_ascii_case(b"bearer ") && is_known_key
-    });
-    let response = if is_authorized {
+    let api_key_index =
+        credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"bearer ")).and_then(|(_, key)| {
+            state.api_keys.iter().position(|known| known.get_text().as_bytes().ct_eq(key.trim_ascii()).into())
+        });
+    let response = if let Some(api_key_index) = api_key_index {
+        request.extensions_mut().insert(Caller { address, api_key_index });
         next.run(request).await
     } else {
         let message = "the Authorization header must be `Bearer` followed by the server's API key";

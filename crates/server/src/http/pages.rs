@@ -11,7 +11,8 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use framelog_cluster::{ApiRequest, ApiResponse, FeedCursor};
 
 use super::ApiState;
-use super::error::{HttpError, decode_body_with_limit};
+use super::error::HttpError;
+use super::request::{decode_body_with_limit, decode_query};
 use super::rooms::convert_to_error;
 use crate::api::{ListRoomsRequest, ListRoomsResponse, ListedRoom, ReadResultsRequest, ReadResultsResponse};
 
@@ -25,17 +26,11 @@ fn parse_cursor<T>(text: Option<String>, parse_text: impl Fn(&str) -> Option<T>)
     text.map(|text| parse_text(&text).ok_or_else(build_error)).transpose()
 }
 
-fn decode_query(query: &str) -> Result<ListRoomsRequest, HttpError> {
-    let deserializer = serde_urlencoded::Deserializer::new(form_urlencoded::parse(query.as_bytes()));
-    serde_path_to_error::deserialize(deserializer)
-        .map_err(|error| HttpError::from_invalid_field(&error.path().to_string(), &error))
-}
-
 pub(super) async fn list_rooms(
     State(state): State<Arc<ApiState>>,
     RawQuery(query): RawQuery,
 ) -> Result<Json<ListRoomsResponse>, HttpError> {
-    let query = decode_query(&query.unwrap_or_default())?;
+    let query: ListRoomsRequest = decode_query(&query.unwrap_or_default())?;
     let previous_room_id = parse_cursor(query.cursor, |text| text.parse().ok())?;
     let limit = query.limit.unwrap_or(DEFAULT_PAGE_LIMIT);
     match state.choose_thread().call_api(ApiRequest::ListRooms { previous_room_id, phase: query.state, limit }).await {

@@ -3,20 +3,21 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use axum::Json;
 use axum::body::{Body, Bytes};
 use axum::extract::rejection::{BytesRejection, PathRejection};
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode, header};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
+use axum::{Extension, Json};
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
 use framelog_protocol::{LeaderPreference, RoomId, RoomSettings, SeatSet, ServerId, Zone};
 
-use super::ApiState;
-use super::error::{HttpError, decode_body};
+use super::error::HttpError;
+use super::request::{NoFields, decode_body, parse_idempotency_key};
+use super::{ApiState, Caller};
 use crate::api::{
-    CreateRoomRequest, CreateRoomResponse, EndRequest, ResultResponse, RoomResponse, SpectatorTokenRequest,
-    SpectatorTokenResponse, StatusResponse,
+    CreateRoomRequest, CreateRoomResponse, ResultResponse, RoomResponse, SpectatorTokenRequest, SpectatorTokenResponse,
+    StatusResponse,
 };
 
 pub(super) type RoomPath = Result<Path<String>, PathRejection>;
@@ -35,11 +36,6 @@ pub(super) fn convert_to_error(response: ApiResponse) -> HttpError {
             "the node's response does not match the request",
         ),
     }
-}
-
-pub(super) fn parse_idempotency_key(headers: &HeaderMap) -> Result<Option<String>, HttpError> {
-    let key = headers.get("idempotency-key").map(|value| String::from_utf8(value.as_bytes().to_vec())).transpose();
-    key.map_err(|_| HttpError::from_invalid_field("idempotency_key", "the Idempotency-Key header must be UTF-8"))
 }
 
 fn parse_seat_groups(groups: &[Vec<usize>], seat_count: usize) -> Result<Vec<SeatSet>, String> {
@@ -62,9 +58,9 @@ fn parse_seat_groups(groups: &[Vec<usize>], seat_count: usize) -> Result<Vec<Sea
 fn parse_leader_preference(request: &CreateRoomRequest) -> Result<Option<LeaderPreference>, String> {
     match (&request.preferred_zone, request.preferred_server_id) {
         (Some(_), Some(_)) => Err("preferred_zone and preferred_server_id exclude each other".to_owned()),
-        (Some(name), None) => match Zone::from(name) {
+        (Some(name), None) => match Zone::from(name.trim()) {
             Ok(zone) if !zone.is_empty() => Ok(Some(LeaderPreference::Zone(zone))),
-            _ => Err(format!("preferred_zone must have 1 to 32 bytes, but has {}", name.len())),
+            _ => Err(format!("preferred_zone must have 1 to 32 bytes, but has {}", name.trim().len())),
         },
         (None, server_id) => Ok(server_id.map(|id| LeaderPreference::Server(ServerId(id)))),
     }
@@ -122,11 +118,15 @@ pub(super) async fn inspect_room(
 
 pub(super) async fn end_room(
     State(state): State<Arc<ApiState>>,
+    Extension(caller): Extension<Caller>,
     path: RoomPath,
     body: Result<Bytes, BytesRejection>,
-) -> Result<Json<RoomResponse>, HttpError> {
-    let (room_id, EndRequest {}) = (parse_room_id(path)?, decode_body(body)?);
-    request_room(&state, ApiRequest::EndRoom { room_id }).await
+) -> Result<Response, HttpError> {
+    let (room_id, NoFields {}) = (parse_room_id(path)?, decode_body(body)?);
+    let response = request_room(&state, ApiRequest::EndRoom { room_id }).await.into_response();
+    let (status, api_key_index) = (response.status().as_u16(), caller.api_key_index);
+    tracing::info!(caller = %caller.address, api_key_index, %room_id, status, "API request to end a room");
+    Ok(response)
 }
 
 pub(super) async fn get_result(state: State<Arc<ApiState>>, path: RoomPath) -> Result<Json<ResultResponse>, HttpError> {
