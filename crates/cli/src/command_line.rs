@@ -1,16 +1,22 @@
-//! Parses the command line, with the rules that the options for secrets need.
+//! Parses the command line and the environment, without their padding and with the rules that secrets need.
+
+use std::ffi::OsString;
 
 use clap::error::{ContextKind, ContextValue, ErrorKind};
 use clap::parser::ValueSource;
 use clap::{CommandFactory, FromArgMatches};
+use framelog_server::trim_option_value;
 
 /// The pairs of options that give one setting, as a value or as a file.
 const SECRET_OPTIONS: [[&str; 2]; 2] = [["api_key", "api_key_file"], ["cluster_secret", "cluster_secret_file"]];
 
 /// Exits on an error. A flag for a secret overrides the environment variables of both of its forms.
+/// Call it before any thread is started.
 pub fn parse_arguments<T: CommandFactory + FromArgMatches>() -> T {
-    let mut command = T::command();
-    let matches = command.clone().try_get_matches().unwrap_or_else(|error| redact_stray_value(error).exit());
+    trim_variables();
+    let (mut command, arguments) = (T::command(), Vec::from_iter(std::env::args_os().map(trim_argument)));
+    let matches =
+        command.clone().try_get_matches_from(&arguments).unwrap_or_else(|error| redact_stray_value(error).exit());
     if let Some((name, matches)) = matches.subcommand() {
         let flags = matches.ids().filter(|id| matches.value_source(id.as_str()) == Some(ValueSource::CommandLine));
         for id in flags.filter_map(|id| SECRET_OPTIONS.iter().find(|pair| pair.contains(&id.as_str()))).flatten() {
@@ -19,7 +25,29 @@ pub fn parse_arguments<T: CommandFactory + FromArgMatches>() -> T {
             command = command.mut_subcommand(name, |subcommand| subcommand.mut_args(remove_variable));
         }
     }
-    T::from_arg_matches(&command.get_matches()).unwrap_or_else(|error| error.exit())
+    T::from_arg_matches(&command.get_matches_from(arguments)).unwrap_or_else(|error| error.exit())
+}
+
+/// Clap reads the variables by itself, and has no hook between that and parsing their values.
+fn trim_variables() {
+    for (name, value) in std::env::vars_os() {
+        let (Some(name), Some(value)) = (name.to_str().map(trim_option_value), value.to_str()) else { continue };
+        if name.starts_with("FRAMELOG_") || name.starts_with("SSL_CERT_") {
+            // SAFETY: the process has one thread.
+            #[allow(unsafe_code)]
+            unsafe {
+                std::env::set_var(name, trim_option_value(value))
+            };
+        }
+    }
+}
+
+fn trim_argument(argument: OsString) -> OsString {
+    let Some(text) = argument.to_str() else { return argument };
+    match text.split_once('=').filter(|_| text.starts_with("--")) {
+        Some((flag, value)) => format!("{flag}={}", trim_option_value(value)).into(),
+        None => trim_option_value(text).into(),
+    }
 }
 
 /// Hides the part of an unexpected argument that may be a secret, as in `--api-key OLD, NEW` or `"--api-key KEY"`.

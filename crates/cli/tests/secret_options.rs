@@ -67,3 +67,16 @@ fn invalid_value_that_contains_further_options_is_redacted() {
     let error = get_serve_error(&[&format!("--threads=2 --api-key={KEY}")], &[], "");
     assert!(error.contains("--threads") && !error.contains(KEY), "{error}");
 }
+
+#[test]
+fn placeholders_paths_and_titles_are_no_keys() {
+    let title_and_key = format!("production-api-keys\n{KEY}");
+    for text in ["${FRAMELOG_API_KEY}", "$(openssl rand -hex 32)", "/run/secrets/framelog/key", &title_and_key] {
+        for error in [
+            get_serve_error(&["--api-key-file=file"], &[], text),
+            get_serve_error(&[], &[("FRAMELOG_API_KEY", text)], ""),
+        ] {
+            assert!(error.contains("placeholder") && !error.contains(KEY), "{text}: {error}");
+        }
+    }
+}

@@ -1,18 +1,39 @@
 //! Resolves `--advertise` and `--peer-advertise`.
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddr, SocketAddrV4, ToSocketAddrs, UdpSocket};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV4, ToSocketAddrs, UdpSocket};
 
 use anyhow::{Context, Result, bail, ensure};
 use framelog_protocol::ServerAddress;
 
 /// Of a name's addresses, it returns one of the preferred family if there is any.
-fn resolve_host(flag: &str, text: &str, prefers_ipv6: bool) -> Result<SocketAddr> {
+fn resolve_host(flag: &str, text: &str, listen_address: SocketAddr, prefers_ipv6: bool) -> Result<SocketAddr> {
     let addresses = text.to_socket_addrs().with_context(|| format!("cannot resolve --{flag} {text:?} as HOST:PORT"))?;
-    let address = addresses.min_by_key(|address| address.is_ipv6() != prefers_ipv6);
+    choose_address(flag, text, addresses, listen_address, prefers_ipv6)
+}
+
+fn choose_address(
+    flag: &str,
+    text: &str,
+    addresses: impl Iterator<Item = SocketAddr>,
+    listen_address: SocketAddr,
+    prefers_ipv6: bool,
+) -> Result<SocketAddr> {
+    // Debian's /etc/hosts maps the machine's own name to 127.0.1.1, while other machines resolve it to another address.
+    let may_be_loopback = listen_address.ip().to_canonical().is_loopback()
+        || text.parse::<SocketAddr>().is_ok()
+        || text.to_ascii_lowercase().starts_with("localhost:");
+    let is_local_alias = |address: &SocketAddr| address.ip().to_canonical().is_loopback() && !may_be_loopback;
+    let address = addresses.min_by_key(|address| (is_local_alias(address), address.is_ipv6() != prefers_ipv6));
     let mut address = address.with_context(|| format!("--{flag} {text:?} has no address"))?;
     address.set_ip(address.ip().to_canonical());
     ensure!(
-        !address.ip().is_unspecified(),
+        !is_local_alias(&address),
+        "--{flag} {text:?} resolves to the loopback address {address}, which other machines cannot reach; give the IP \
+         address, or correct /etc/hosts"
+    );
+    let ip = address.ip();
+    ensure!(
+        !(ip.is_unspecified() || ip.is_multicast() || ip == Ipv4Addr::BROADCAST),
         "--{flag} must be an address that others can reach, but is {address}; it is required with a wildcard listen address"
     );
     Ok(address)
@@ -23,7 +44,7 @@ pub(crate) fn resolve_advertised_address(
     text: Option<String>,
     listen_address: SocketAddr,
 ) -> Result<SocketAddr> {
-    resolve_host(flag, &text.unwrap_or_else(|| listen_address.to_string()), listen_address.is_ipv6())
+    resolve_host(flag, &text.unwrap_or_else(|| listen_address.to_string()), listen_address, listen_address.is_ipv6())
 }
 
 /// Returns the IP address that a wildcard `--peer-listen` advertises by default. Behind NAT, `client_ip` is public and
@@ -65,8 +86,8 @@ pub(crate) fn resolve_client_address(text: Option<String>, listen_address: Socke
         listen_address.ip() == Ipv6Addr::UNSPECIFIED,
         "two addresses in --advertise need --listen [::]:PORT, which accepts both families, but it is {listen_address}"
     );
-    let first = resolve_host("advertise", first_text.trim(), false)?;
-    let second = resolve_host("advertise", second_text.trim(), first.is_ipv4())?;
+    let first = resolve_host("advertise", first_text.trim(), listen_address, false)?;
+    let second = resolve_host("advertise", second_text.trim(), listen_address, first.is_ipv4())?;
     match (first.min(second), first.max(second)) {
         (SocketAddr::V4(ipv4), SocketAddr::V6(ipv6)) if ipv4.port() == ipv6.port() => {
             Ok(ServerAddress::DualStack(ipv4, *ipv6.ip()))
@@ -92,6 +113,25 @@ mod tests {
             let actual =
                 choose_peer_ip_with_routes(client_ip.parse().unwrap(), &[seed.into()], |_| source_ip.parse().ok());
             assert_eq!(actual.to_string(), expected, "client_ip={client_ip} seed={seed} source_ip={source_ip}");
+        }
+    }
+
+    #[test]
+    fn a_name_that_resolves_to_loopback_needs_a_loopback_listener() {
+        for (text, resolved, listen_text, expected) in [
+            ("room1:7", "127.0.1.1:7", "0.0.0.0:7", "resolves to the loopback address 127.0.1.1:7"),
+            ("room1:7", "[::1]:7 [::ffff:127.0.1.1]:7", "10.0.0.1:7", "resolves to the loopback address"),
+            ("room1:7", "127.0.1.1:7 10.0.0.1:7", "0.0.0.0:7", "Ok(10.0.0.1:7)"),
+            ("room1:7", "127.0.1.1:7", "127.0.1.1:7", "Ok(127.0.1.1:7)"),
+            // A container whose port is published for players on its host.
+            ("localhost:7", "[::1]:7 127.0.0.1:7", "0.0.0.0:7", "Ok(127.0.0.1:7)"),
+            ("127.0.0.1:7", "127.0.0.1:7", "0.0.0.0:7", "Ok(127.0.0.1:7)"),
+            ("224.0.0.1:7", "224.0.0.1:7", "0.0.0.0:7", "an address that others can reach"),
+        ] {
+            let addresses = resolved.split(' ').map(|address| address.parse().unwrap());
+            let result = choose_address("advertise", text, addresses, listen_text.parse().unwrap(), false);
+            let actual = result.map_or_else(|error| error.to_string(), |address| format!("Ok({address})"));
+            assert!(actual.contains(expected), "{text} as {resolved}: {actual}");
         }
     }
 

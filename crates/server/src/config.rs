@@ -4,13 +4,14 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, ensure};
 use framelog_gateway::{GatewayConfig, StatelessResetKey};
 use framelog_protocol::{BootstrapAddress, ServerAddress, ServerId, Zone};
 use serde::Deserialize;
 
 use crate::advertised_address::{choose_peer_ip, resolve_advertised_address, resolve_client_address};
 use crate::gateway_config::GatewayOptions;
+use crate::option_text::{read_options_file, trim_option_value};
 use crate::secrets::{Secret, read_secrets};
 
 pub(crate) const MAX_THREAD_COUNT: u16 = 64;
@@ -145,6 +146,7 @@ pub struct ServerConfig {
     /// `None` selects the default, which the server can do without.
     pub marker_directory: Option<PathBuf>,
     pub thread_count: u16,
+    /// The inputs of the key ring: each secret with a passphrase stretched, and then the passphrases as given.
     pub cluster_secrets: Vec<Secret>,
     pub api_keys: Vec<Secret>,
     pub max_rooms_per_thread: Option<u32>,
@@ -159,7 +161,7 @@ pub struct ServerConfig {
 impl ServeOptions {
     /// Reads the configuration and secret files, applies the defaults and validates the result.
     pub fn resolve(self) -> Result<ServerConfig> {
-        let file = self.config.as_deref().map(read_config_file).transpose()?.unwrap_or_default();
+        let file: Self = self.config.as_deref().map(read_options_file).transpose()?.unwrap_or_default();
         let (gateway_flags, gateway_file) = (GatewayOptions::from(&self), GatewayOptions::from(&file));
         let cluster_secrets = read_secrets(
             "cluster-secret",
@@ -171,8 +173,9 @@ impl ServeOptions {
             "--api-key must differ from --cluster-secret, because API callers could otherwise act as servers"
         );
         let server_id = self.id.or(file.id).context("--id is required: a number that is unique in the cluster")?;
-        let zone = self.zone.or(file.zone).unwrap_or_else(|| "default".into());
-        let zone = Zone::from(&zone).ok().filter(|zone| !zone.is_empty());
+        let zone = parse_zone(self.zone.or(file.zone).as_deref().unwrap_or("default"))?;
+        let data_directory = self.data_directory.or(file.data_directory).unwrap_or_else(|| "framelog-data".into());
+        check_data_directory(&data_directory)?;
         let thread_count = self.threads.or(file.threads).unwrap_or(1);
         ensure!(
             (1..=MAX_THREAD_COUNT).contains(&thread_count),
@@ -182,6 +185,10 @@ impl ServeOptions {
         let peer_listen =
             self.peer_listen.or(file.peer_listen).unwrap_or((client_listen.ip(), DEFAULT_PEER_PORT).into());
         let client_advertised = resolve_client_address(self.advertise.or(file.advertise), client_listen)?;
+        ensure!(
+            self.listen.or(file.listen).is_some() || client_advertised.get_primary().ip().is_loopback(),
+            "--advertise {client_advertised} needs --listen, because players cannot reach its default, {client_listen}"
+        );
         let mut seeds = self.seeds.or(file.seeds).unwrap_or_default();
         let peer_advertise = self.peer_advertise.or(file.peer_advertise).or_else(|| {
             let is_wildcard = peer_listen.ip().is_unspecified();
@@ -209,14 +216,18 @@ impl ServeOptions {
             ensure!(is_valid, "each of --seeds must have the form HOST:PORT, but one is {seed:?}");
         }
         let bootstrap_address = (self.bootstrap_address.or(file.bootstrap_address))
-            .map(|text| text.trim().parse().with_context(|| format!("cannot use --bootstrap-address {text:?}")));
+            .map(|text| text.parse().with_context(|| format!("cannot use --bootstrap-address {text:?}")));
         let max_rooms_per_thread = self.max_rooms_per_thread.or(file.max_rooms_per_thread);
         ensure!(max_rooms_per_thread != Some(0), "--max-rooms-per-thread must be at least 1");
-        let secret_texts: Vec<_> = cluster_secrets.iter().map(|secret| secret.get_text()).collect();
-        let stateless_reset_key = StatelessResetKey::derive(&secret_texts, ServerId(server_id));
+        let mut key_material = Vec::from_iter(cluster_secrets.iter().map(Secret::stretch_passphrase));
+        let key_texts = Vec::from_iter(key_material.iter().map(Secret::get_text));
+        let stateless_reset_key = StatelessResetKey::derive(&key_texts, ServerId(server_id));
+        // Releases up to 0.2 did not stretch, and their tokens and receipts stay valid.
+        let unstretched = Vec::from_iter(cluster_secrets.into_iter().filter(|secret| !key_material.contains(secret)));
+        key_material.extend(unstretched);
         Ok(ServerConfig {
             server_id: ServerId(server_id),
-            zone: zone.context("--zone must have between 1 and 32 bytes")?,
+            zone,
             client_listen_address: client_listen,
             client_advertised_address: client_advertised,
             peer_listen_address: peer_listen,
@@ -227,10 +238,10 @@ impl ServeOptions {
                 .unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_API_PORT).into()),
             seeds,
             bootstrap_address: bootstrap_address.transpose()?,
-            data_directory: self.data_directory.or(file.data_directory).unwrap_or_else(|| "framelog-data".into()),
+            data_directory,
             marker_directory: self.marker_directory.or(file.marker_directory),
             thread_count,
-            cluster_secrets,
+            cluster_secrets: key_material,
             api_keys,
             max_rooms_per_thread,
             has_colocated_players: self.colocated_players.or(file.colocated_players).unwrap_or(false),
@@ -249,16 +260,22 @@ impl ServeOptions {
     }
 }
 
-pub(crate) fn read_text_file(path: &Path) -> Result<String> {
-    let text = std::fs::read_to_string(path).with_context(|| format!("cannot read {}", path.display()))?;
-    Ok(text.trim_start_matches('\u{feff}').to_owned())
+/// Any other character is the syntax of a template or an environment file, and would silently name another zone.
+fn parse_zone(text: &str) -> Result<Zone> {
+    let name = trim_option_value(text);
+    let is_valid = name.chars().all(|character| character.is_alphanumeric() || " -_.:/".contains(character));
+    let zone = Zone::from(name).ok().filter(|zone| is_valid && !zone.is_empty());
+    zone.with_context(|| {
+        format!("--zone must have 1 to 32 bytes of letters, digits, spaces and -_.:/, but is {name:?}")
+    })
 }
 
-fn read_config_file(path: &Path) -> Result<ServeOptions> {
-    let text = read_text_file(path)?;
-    toml::from_str(&text).map_err(|error| {
-        // The error's own display quotes the line, which may hold a secret.
-        let line_number = text[..error.span().map_or(0, |span| span.start)].matches('\n').count() + 1;
-        anyhow!("{}, line {line_number}: {}", path.display(), error.message())
-    })
+/// Refuses to create a directory whose name a shell or a template should have expanded: it is on another disk.
+fn check_data_directory(path: &Path) -> Result<()> {
+    let text = path.to_string_lossy();
+    ensure!(
+        path.exists() || !(text.starts_with('~') || text.contains(['"', '\'', '$', '{'])),
+        "--data-directory {text:?} has a quote or a placeholder; correct it, or create that directory"
+    );
+    Ok(())
 }

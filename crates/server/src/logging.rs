@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Sender, SyncSender, channel, sync_channel};
 use std::time::Duration;
 
-use crate::LogFormat;
+use crate::{LogFormat, trim_option_value};
 
 const MAX_QUEUED_LINE_COUNT: usize = 8192;
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -54,7 +54,8 @@ impl Write for QueueWriter {
 
 /// Sends events at the level in `RUST_LOG`, and panics, to standard error.
 pub(crate) fn initialize_logging(format: LogFormat) {
-    let level = std::env::var("RUST_LOG").ok().and_then(|level| level.parse().ok()).unwrap_or(tracing::Level::INFO);
+    let level =
+        trim_option_value(&std::env::var("RUST_LOG").unwrap_or_default()).parse().unwrap_or(tracing::Level::INFO);
     let builder = tracing_subscriber::fmt().with_max_level(level).with_writer(|| QueueWriter).with_target(false);
     let result = match format {
         LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).try_init(),

@@ -1,18 +1,27 @@
 //! Cluster secrets and API keys, from an option or a file.
 //!
 //! Every value grants access, so text that was not meant as one must not be accepted. It is refused and not skipped:
-//! skipping a line that is a secret would change which one seals.
+//! skipping a line that is a secret would change which one seals. See journal/what-counts-as-a-secret.md.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Result, anyhow, bail, ensure};
+use argon2::{Algorithm, Argon2, Params, Version};
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use framelog_protocol::MIN_SECRET_BYTES;
 use serde::{Deserialize, Deserializer, de};
 
-use crate::config::read_text_file;
+use crate::option_text::read_text_file;
 
-const COMMENT_MARKERS: [&str; 6] = ["#", ";", "//", "/*", "--", "<!"];
+/// 128 bits in hexadecimal. A shorter value is stretched, and is too short to be recognized as unpadded Base64.
+const MIN_RANDOM_TEXT_BYTES: usize = 32;
+/// The cost of one guess. A change of these or of the salt invalidates tokens.
+const STRETCH_MEMORY_KIB: u32 = 19 << 10;
+const STRETCH_PASS_COUNT: u32 = 2;
+/// Servers need the key before they can agree on anything, so the salt is constant.
+const STRETCH_SALT: &[u8] = b"framelog 1 passphrase";
 
 /// Text that is never printed.
 #[derive(Clone, PartialEq, Eq)]
@@ -21,6 +30,19 @@ pub struct Secret(String);
 impl Secret {
     pub fn get_text(&self) -> &str {
         &self.0
+    }
+
+    /// Any token lets its holder test guesses of the cluster secret offline. Argon2id makes each guess expensive.
+    pub(crate) fn stretch_passphrase(&self) -> Self {
+        if self.0.len() >= MIN_RANDOM_TEXT_BYTES && is_generated(&self.0) {
+            return self.clone();
+        }
+        let mut key = [0; 32];
+        let parameters = Params::new(STRETCH_MEMORY_KIB, STRETCH_PASS_COUNT, 1, None).expect("the costs are valid");
+        Argon2::new(Algorithm::Argon2id, Version::V0x13, parameters)
+            .hash_password_into(self.0.as_bytes(), STRETCH_SALT, &mut key)
+            .expect("the lengths are valid, and the memory is available");
+        Self(STANDARD.encode(key))
     }
 }
 
@@ -50,7 +72,6 @@ pub fn read_secrets(
 ) -> Result<Vec<Secret>> {
     let variable = format!("FRAMELOG_{}", flag.to_uppercase().replace('-', "_"));
     let source = sources.into_iter().find(|source| *source != (None, None)).unwrap_or_default();
-    let is_file = source.1.is_some();
     let (text, source_name) = match source {
         (Some(_), Some(_)) => bail!("--{flag} (or {variable}) and --{flag}-file exclude each other"),
         (Some(secret), None) => (secret.0, format!("--{flag} (or {variable})")),
@@ -61,26 +82,14 @@ pub fn read_secrets(
     };
     let lines = (1..).zip(text.lines().flat_map(|line| line.split('\r')));
     let lines = Vec::from_iter(lines.filter(|(_, line)| !line.trim().is_empty()));
-    // An option of one word has no room for a comment. An environment file can leave one after the value.
-    let may_have_comment = is_file || text.split_whitespace().nth(1).is_some();
     let mut secrets = Vec::new();
     for (line_number, line) in &lines {
-        let mut words = line.split(|character: char| character.is_whitespace() || character == ',');
-        ensure!(
-            !(may_have_comment && words.any(is_comment_start)),
-            "{source_name} has a comment line or a trailing comment at line {line_number}, which would count as a \
-             secret; remove it (no word may start with one of {})",
-            COMMENT_MARKERS.join(" ")
-        );
         for value in line.split(',').map(str::trim).filter(|value| !value.is_empty()) {
             ensure!(
-                lines.len() == 1 || is_token(value),
-                "line {line_number} of {source_name} is not a hexadecimal or Base64 value, and would count as a \
-                 secret; remove it, or put all secrets on one line, separated by commas"
-            );
-            ensure!(
-                !value.contains(|character: char| character.is_control() && character != '\t'),
-                "line {line_number} of {source_name} has a control character, which no secret may have"
+                is_generated(value) || lines.len() == 1 && is_passphrase(value),
+                "{source_name} has a title, a placeholder, a path, a control character or a comment at line \
+                 {line_number}. Each value must be random hexadecimal or Base64, as from `openssl rand -hex 32`; only \
+                 on a single line may it be a passphrase of letters, digits and hyphens"
             );
             ensure!(
                 value.len() >= MIN_SECRET_BYTES,
@@ -106,19 +115,36 @@ fn read_secret_file(flag: &str, path: &Path) -> Result<String> {
     })
 }
 
-fn is_comment_start(word: &str) -> bool {
-    COMMENT_MARKERS.iter().any(|marker| word.starts_with(marker))
+fn is_passphrase(value: &str) -> bool {
+    value.starts_with(char::is_alphanumeric)
+        && value.chars().all(|character| character.is_alphanumeric() || character == '-')
+        && !Path::new(value).is_file()
 }
 
-/// Returns whether `value` has the syntax of a bearer token (RFC 6750) and is more than a row of punctuation.
-fn is_token(value: &str) -> bool {
-    let mut bytes = value.trim_end_matches('=').bytes();
-    bytes.clone().all(|byte| byte.is_ascii_alphanumeric() || b"-._~+/".contains(&byte))
-        && bytes.any(|byte| byte.is_ascii_alphanumeric())
+/// Returns whether `value` is hexadecimal, a UUID or random Base64.
+fn is_generated(value: &str) -> bool {
+    if value.split('-').all(|group| !group.is_empty() && group.bytes().all(|byte| byte.is_ascii_hexdigit())) {
+        return true;
+    }
+    let digits = value.trim_end_matches('=').as_bytes();
+    let has_alphabet =
+        |symbols: &[u8]| digits.iter().all(|byte| byte.is_ascii_alphanumeric() || symbols.contains(byte));
+    // Titles and paths can have the alphabet of Base64 too. They rarely change between upper case, lower case and
+    // digits, and random text does so at 58% of its characters.
+    let get_class = |byte: u8| (byte.is_ascii_uppercase(), byte.is_ascii_lowercase());
+    let is_change =
+        |pair: &&[u8]| pair.iter().all(u8::is_ascii_alphanumeric) && get_class(pair[0]) != get_class(pair[1]);
+    let change_count = digits.windows(2).filter(is_change).count();
+    let is_padded = digits.len() < value.len() && value.len().is_multiple_of(4);
+    (has_alphabet(b"+/") || has_alphabet(b"-_"))
+        && (is_padded && change_count > 0 || digits.len() >= MIN_RANDOM_TEXT_BYTES && change_count >= digits.len() / 4)
 }
 
 #[cfg(test)]
 mod tests {
+    use base64::engine::general_purpose::URL_SAFE_NO_PAD;
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
     use super::*;
 
     const KEY: &str = "5f2b8c1d9e7a40368b1c2d3e4f5a6b7c";
@@ -150,6 +176,11 @@ mod tests {
             "Production API keys of the matchmaker",
             "REM production API keys",
             "[production-api-keys]",
+            "production-api-keys",
+            "ProductionApiKeys2027",
+            "Production-API-Keys-For-Matchmaker-2027",
+            "PRODUCTION_API_KEYS_OF_THE_MATCHMAKER",
+            "MATCHMAKER_FRAMELOG_KEY=",
             "production_api_keys:",
             "ENVIRONMENT=production",
             "====================",
@@ -176,8 +207,43 @@ mod tests {
     fn generated_values_and_passphrases_are_accepted() {
         let base64 = "/q7+Zk1v0yH3m2pQ8sT4uA==";
         assert_eq!(read_file(&format!("\u{feff}{KEY}\r\n\r\n {base64} \r\n")).unwrap(), [KEY, base64]);
-        let passphrase = "a passphrase with $igns# in it";
-        assert_eq!(read_file(&format!("{passphrase}, {KEY}\n")).unwrap(), [passphrase, KEY]);
-        assert_eq!(read_option("#k3!9$Lq0;zR7&xW2m").unwrap(), ["#k3!9$Lq0;zR7&xW2m"]);
+        assert_eq!(read_file(&format!("an-Old-passphrase-7, {KEY}\n")).unwrap(), ["an-Old-passphrase-7", KEY]);
+        let mut rng = StdRng::seed_from_u64(1);
+        for _ in 0..1000 {
+            let bytes: [u8; 48] = rng.random();
+            let mut values = Vec::from([16, 24, 32, 48].map(|byte_count| STANDARD.encode(&bytes[..byte_count])));
+            values.extend([URL_SAFE_NO_PAD.encode(&bytes[..32]), hex::encode_upper(&bytes[..16])]);
+            values.push("0b9f6a1e-4c57-4d0e-9a43-7c1f2e8d5b60".into());
+            assert_eq!(read_option(&values.join("\n")), Ok(values));
+        }
+    }
+
+    #[test]
+    fn placeholders_and_paths_are_refused() {
+        for text in [
+            "${FRAMELOG_CLUSTER_SECRET}",
+            "$FRAMELOG_CLUSTER_SECRET",
+            "%FRAMELOG_CLUSTER_SECRET%",
+            "__FRAMELOG_CLUSTER_SECRET__",
+            "$(openssl rand -hex 32)",
+            "{{ cluster_secret }}",
+            "<your-cluster-secret>",
+            "op://production/framelog/secret",
+            "projects/1234/secrets/framelog/versions/1",
+            "/etc/framelog/secret",
+            "/Users/operator/Library/framelog/secrets/cluster",
+            "cluster-secret.txt",
+            &format!("\"{KEY}\""),
+            &format!("FRAMELOG_API_KEY={KEY}"),
+        ] {
+            assert!(read_option(text).expect_err(text).contains("placeholder"));
+        }
+    }
+
+    #[test]
+    fn only_passphrases_are_stretched_and_their_keys_never_change() {
+        let stretch_text = |text: &str| Secret(text.into()).stretch_passphrase().0;
+        assert_eq!(stretch_text(KEY), KEY);
+        assert_eq!(stretch_text("correct-horse-battery-staple"), "OOpATKG6HWiCaiGLbsDc07SeNu+uVdRRsh5pZy7fySY=");
     }
 }

@@ -11,7 +11,6 @@ use framelog_gateway::Gateway;
 use framelog_node::ReadinessError;
 use framelog_wal::FULL_DISK_RETRY_INTERVAL;
 use tokio::net::TcpListener;
-use tokio::signal::unix::{SignalKind, signal};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 
@@ -26,6 +25,7 @@ use crate::logging::{flush_log, initialize_logging};
 use crate::quarantine::start_quarantine_checks;
 use crate::scheduling::disable_huge_pages;
 use crate::seeds::{ResolvedSeeds, resolve_seeds_periodically};
+use crate::signals::listen_for_stop_requests;
 use crate::startup::ServerContext;
 use crate::thread_handle::{Command, ThreadHandle};
 use crate::wal_replay::{create_replay_channel, replay_wal};
@@ -52,26 +52,22 @@ impl Spawner {
     }
 }
 
-/// Runs a server until SIGTERM or SIGINT has drained it, or until a socket or a disk fails. A second signal ends the
-/// drain early, and SIGHUP is ignored. The server logs to standard error, at the level in `RUST_LOG`.
+/// Runs a server until SIGTERM, SIGINT or SIGQUIT has drained it, or until a socket or a disk fails. Only a second
+/// Ctrl-C ends the drain early. The server logs to standard error, at the level in `RUST_LOG`.
 pub fn run(config: ServerConfig, io_factory: Arc<dyn IoFactory>) -> Result<()> {
     initialize_logging(config.log_format);
     disable_huge_pages();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let result = runtime.block_on(async {
-        let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
-        // A closed terminal or a log rotation sends SIGHUP, possibly to every server at once.
-        let _ignored_hangups = signal(SignalKind::hangup())?;
-        let wait_for_signal = async || tokio::select! { _ = terminate.recv() => (), _ = interrupt.recv() => () };
-        serve(config, io_factory, wait_for_signal).await
-    });
+    let mut stop_requests = listen_for_stop_requests()?;
+    let result = runtime.block_on(serve(config, io_factory, async || _ = stop_requests.recv().await));
     // A name lookup in progress must not delay the exit.
     runtime.shutdown_background();
     flush_log();
     result
 }
 
-/// Like [`run`], on the caller's Tokio runtime, with `wait_for_stop_request` in place of the signals.
+/// Like [`run`], on the caller's Tokio runtime, with `wait_for_stop_request` in place of the signals. Its first
+/// return starts the drain, and its second ends it.
 pub async fn serve(
     config: ServerConfig,
     io_factory: Arc<dyn IoFactory>,

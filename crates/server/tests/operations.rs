@@ -218,7 +218,8 @@ fn a_failing_disk_ends_the_server_but_not_the_match() {
 fn flags_override_the_file_and_errors_do_not_quote_secrets() {
     let directory = tempfile::tempdir().unwrap();
     let (path, secret_path) = (directory.path().join("framelog.toml"), directory.path().join("secrets"));
-    std::fs::write(&secret_path, "\u{feff}first-cluster-secret\r\nsecond-cluster-secret\r\n").unwrap();
+    let secrets = ["5f2b8c1d9e7a40368b1c2d3e4f5a6b7c", "0a1b2c3d4e5f60718293a4b5c6d7e8f9"];
+    std::fs::write(&secret_path, format!("\u{feff}{}\r\n", secrets.join("\r\n"))).unwrap();
     let resolve_options = |lines: &str| {
         std::fs::write(&path, format!("\u{feff}id = 3\r\ncluster_secret_file = {secret_path:?}\r\n{lines}\r\n"))
             .unwrap();
@@ -228,26 +229,24 @@ fn flags_override_the_file_and_errors_do_not_quote_secrets() {
         resolve_options("api_key = 'hidden-hidden-hidden'\r\nlisten = '0.0.0.0:1'\r\nadvertise = '192.0.2.1:2'")
             .unwrap();
     assert_eq!((config.server_id.0, config.peer_advertised_address.to_string().as_str()), (4, "192.0.2.1:7800"));
-    assert_eq!(
-        config.cluster_secrets.iter().map(|secret| secret.get_text()).collect::<Vec<_>>(),
-        ["first-cluster-secret", "second-cluster-secret"]
-    );
+    assert_eq!(config.cluster_secrets.iter().map(|secret| secret.get_text()).collect::<Vec<_>>(), secrets);
     assert!(!format!("{config:?}").contains("hidden"));
     for (lines, expected) in [
         ("", "--api-key, --api-key-file or FRAMELOG_API_KEY is required"),
         ("api_key = 'hidden'", "at least 16 bytes"),
         ("api_key = 'hidden-hidden-hidden", "line 3"),
-        ("api_key = 'first-cluster-secret'", "must differ"),
+        ("api_key = '5f2b8c1d9e7a40368b1c2d3e4f5a6b7c'", "must differ"),
         ("thread = 2", "unknown field `thread`"),
         (
             "api_key = 'hidden-hidden-hidden'\nlisten = '0.0.0.0:1'",
             "--advertise must be an address that others can reach",
         ),
+        ("api_key = 'hidden-hidden-hidden'\nadvertise = '192.0.2.1:7700'", "needs --listen"),
         ("api_key = 'hidden-hidden-hidden'\nseeds = ['host']", "HOST:PORT"),
         ("api_key = 'hidden-hidden-hidden'\nseeds = ['http://host:7800']", "HOST:PORT"),
         ("api_key = 'hidden-hidden-hidden'\nseeds = ['first:7800 second:7800']", "HOST:PORT"),
         ("api_key_file = '/dev/null'", "--api-key-file /dev/null is empty"),
-        (r##"api_key = "# the key of the matchmaker\nhidden-hidden-hidden""##, "has a comment line"),
+        (r##"api_key = "# the key of the matchmaker\nhidden-hidden-hidden""##, "a comment at line 1"),
     ] {
         let error = format!("{:#}", resolve_options(lines).unwrap_err());
         assert!(error.contains(expected) && !error.contains("hidden"), "{error}");

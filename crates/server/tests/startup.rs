@@ -14,7 +14,7 @@ use common::{TestServer, build_options, wait_until};
 use framelog_fs::{DiskSpace, File, FileSystem, RealFileSystem};
 use framelog_net::{DatagramSocket, RECEIVE_BATCH_SIZE};
 use framelog_protocol::{DatagramQueue, PacketKind, UPSTREAM_OVERHEAD_BYTES};
-use framelog_server::{IoFactory, SocketRole, read_secrets};
+use framelog_server::{IoFactory, SocketRole};
 
 /// The connections of a full node: three replicas of four players for each of the 100 rooms that it may lead.
 const CONNECTION_COUNT: usize = 1200;
@@ -221,13 +221,4 @@ fn a_thread_that_is_removed_and_restored_refuses_no_player_of_its_ended_rooms() 
         servers.extend(common::start_cluster(&options[2..]));
     }
     join_rooms();
-}
-
-#[test]
-#[should_panic(expected = "a title is accepted as a key")]
-fn known_issue_a_title_with_the_syntax_of_a_token_is_no_key() {
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, "production-api-keys\n5f2b8c1d9e7a40368b1c2d3e4f5a6b7c\n").unwrap();
-    let keys = read_secrets("api-key", [(None, Some(file.path().into()))]).unwrap_or_default();
-    assert!(keys.iter().all(|key| key.get_text() != "production-api-keys"), "a title is accepted as a key");
 }

@@ -77,10 +77,10 @@ impl ClusterOptions {
             "a local server has between 1 and {MAX_THREAD_COUNT} threads, but {} were requested",
             self.thread_count
         );
-        let is_key_byte = |byte: u8| byte.is_ascii_alphanumeric() || b"-_".contains(&byte);
+        let is_key_byte = |byte: u8| byte.is_ascii_alphanumeric() || byte == b'-';
         ensure!(
             self.api_key.as_ref().is_none_or(|key| !key.is_empty() && key.bytes().all(is_key_byte)),
-            "the API key of a local cluster must consist of ASCII letters, digits, `-` and `_`"
+            "the API key of a local cluster must consist of ASCII letters, digits and hyphens"
         );
         Ok(())
     }

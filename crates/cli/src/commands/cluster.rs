@@ -22,7 +22,7 @@ pub struct Arguments {
     /// Use fixed loopback ports: 33 for each server, from this one. Server 0's API is on PORT + 1. Default: free ports.
     #[arg(long, value_name = "PORT")]
     first_port: Option<NonZeroU16>,
-    /// The API key, of ASCII letters, digits, `-` and `_`. Default: a random key.
+    /// The API key, of 16 or more ASCII letters, digits and hyphens. Default: a random key.
     #[arg(long, value_name = "KEY")]
     api_key: Option<String>,
     /// More flags of `framelog serve` for each server.

@@ -2,6 +2,7 @@
 //!
 //! They assert safety and progress, which hold on a machine of any speed. Limits on real time belong in scenarios.
 
+mod action_log;
 mod archive;
 mod c_example;
 mod cleanup;
@@ -28,7 +29,9 @@ mod redundancy;
 mod region;
 mod render_loop;
 mod scheduling;
+mod server_options;
 mod sessions;
+mod signals;
 mod silent_dns;
 mod slow_downlink;
 mod slow_server;
