@@ -1,4 +1,5 @@
 # From the repository's root: docker build -f deploy/Dockerfile -t framelog .
+# Run it with --volume /dev/shm:/dev/shm, so that the marker which proves the disk outlasts the container.
 FROM rust:1-bookworm AS build
 WORKDIR /source
 COPY . .

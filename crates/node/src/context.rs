@@ -175,6 +175,18 @@ impl framelog_replication::Host for RoomHost<'_> {
         self.context.wal.get_boot_ids()
     }
 
+    fn get_verified_boot_count(&self) -> usize {
+        self.context.wal.get_proof().verified_boot_count
+    }
+
+    fn is_disk_outdated(&self) -> bool {
+        self.context.wal.get_proof().is_outdated
+    }
+
+    fn has_heard_of_cluster(&self) -> bool {
+        self.context.has_rejoined_cluster
+    }
+
     fn get_logical_time(&self, member: &Member) -> u64 {
         self.context.transport.get_heartbeat_sequence(member)
     }

@@ -3,6 +3,7 @@
 
 mod cluster_host;
 mod context;
+mod failure;
 mod fair_budget;
 mod history_host;
 mod metrics;
@@ -15,6 +16,7 @@ mod scheduler;
 mod tick_phases;
 mod token_bucket;
 
+pub use failure::NodeFailure;
 pub use framelog_replica_manager::{DrainError, ReadinessBlocker, ReadinessError};
 pub use framelog_room::Stage;
 pub use framelog_room_store::{HistoryConfig, HistoryCounters, WalRooms, count_c8de75d_boots};

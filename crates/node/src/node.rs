@@ -30,6 +30,7 @@ use self::maintenance::Maintenance;
 use crate::NodeMetrics;
 use crate::cluster_host::ClusterHost;
 use crate::context::Context;
+use crate::failure::NodeFailure;
 use crate::history_host::HistoryHost;
 use crate::reachability::Reachability;
 use crate::room_table::{RoomTable, SlotIndex};
@@ -278,11 +279,11 @@ impl Node {
     }
 
     /// Returns why the process must exit, if it must.
-    pub fn get_failure(&self) -> Option<&'static str> {
+    pub fn get_failure(&self) -> Option<NodeFailure> {
         if self.context.transport.is_rolled_back() {
-            return Some("this process was restored from a memory snapshot: a peer has heard a later state of it");
+            return Some(NodeFailure::MemoryRollback);
         }
-        self.context.wal.has_failed().then_some("the disk is too slow: the backlog of the WAL exceeds its limit")
+        self.context.wal.has_failed().then_some(NodeFailure::SlowDisk)
     }
 
     /// Returns the control plane, for its archive requests and readiness.

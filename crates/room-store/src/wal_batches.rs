@@ -5,7 +5,8 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use framelog_protocol::{BootId, DecodeError, Reader, RoomId};
+use framelog_marker::{DiskProof, LogId, RestoredLog};
+use framelog_protocol::{BootId, DecodeError, MemberId, Reader, RoomId};
 use framelog_replication::{DeletionWatermark, MAX_DISK_BOOT_COUNT, is_entries_record};
 
 use crate::wal_format::{BatchCodec, C8DE75D_BATCH_VERSION};
@@ -58,6 +59,8 @@ pub struct WalBatches {
     /// The release sequence that the other threads of the server wait for.
     requested_release_sequence: u64,
     boot_ids: Vec<BootId>,
+    proof: DiskProof,
+    first_restored_sequence: Option<u64>,
     /// The batch with the newest copy of `boot_ids`, once that includes the current boot.
     boot_list_sequence: Option<u64>,
     /// The first batch that lists the current boot.
@@ -81,6 +84,8 @@ impl Default for WalBatches {
             release_sequence: 0,
             requested_release_sequence: 0,
             boot_ids: Vec::new(),
+            proof: DiskProof::UNVERIFIED,
+            first_restored_sequence: None,
             boot_list_sequence: None,
             boot_sequence: u64::MAX,
             deletion_watermark: None,
@@ -97,6 +102,7 @@ impl WalBatches {
         bytes: &[u8],
         mut restore_record: impl FnMut(RoomId, &[u8]) -> Result<(), DecodeError>,
     ) -> Result<(), DecodeError> {
+        self.first_restored_sequence.get_or_insert(sequence);
         self.open_sequence = sequence;
         self.synced_sequence = sequence;
         self.close_batch(bytes.len());
@@ -118,6 +124,27 @@ impl WalBatches {
             }
             Ok(())
         })
+    }
+
+    pub fn get_restored_log(&self, local_id: MemberId) -> RestoredLog {
+        assert!(!self.has_started(), "the restored log is read after the WAL has started");
+        RestoredLog {
+            id: LogId(local_id.node_id.thread_index.into()),
+            boot_ids: self.boot_ids.clone(),
+            new_boot_id: local_id.boot_id,
+            first_sequence: self.first_restored_sequence.unwrap_or(1),
+            last_sequence: self.synced_sequence,
+        }
+    }
+
+    pub fn set_proof(&mut self, proof: DiskProof) {
+        assert!(!self.has_started(), "the disk proof is set after the WAL has started");
+        self.proof = proof;
+    }
+
+    /// Returns what the host's marker shows about the newest of [`Self::get_boot_ids`].
+    pub fn get_proof(&self) -> DiskProof {
+        DiskProof { verified_boot_count: self.proof.verified_boot_count.min(self.boot_ids.len()), ..self.proof }
     }
 
     #[inline]

@@ -13,6 +13,7 @@ mod gateway_config;
 mod http;
 mod io_factory;
 mod logging;
+mod marker_file;
 mod metrics;
 mod option_text;
 mod quarantine;

@@ -118,6 +118,9 @@ pub(crate) struct DiskMetrics {
     pub available_bytes: Gauge,
     pub size_bytes: Gauge,
     pub quarantined_bytes: Gauge,
+    pub has_marker: Gauge,
+    pub verified_restarts: Gauge,
+    pub is_outdated: Gauge,
 }
 
 /// The state of one server thread at one instant.
@@ -236,6 +239,17 @@ pub(crate) fn encode_metrics(snapshots: Vec<Option<ThreadSnapshot>>, http: &Http
     registry.register("disk_available_bytes", "Free space for the data directory", disk.available_bytes.clone());
     registry.register("disk_size_bytes", "Size of the data directory's file system", disk.size_bytes.clone());
     registry.register("wal_quarantined_bytes", "Damaged WALs that await repair", disk.quarantined_bytes.clone());
+    registry.register("disk_marker", "1 if a marker lets the next start verify the disk", disk.has_marker.clone());
+    registry.register(
+        "disk_verified_restarts",
+        "Consecutive starts on a verified disk",
+        disk.verified_restarts.clone(),
+    );
+    registry.register(
+        "disk_outdated",
+        "1 if the start before those found synced writes missing",
+        disk.is_outdated.clone(),
+    );
     let dropped_line_count = ConstCounter::new(crate::logging::get_dropped_line_count());
     registry.register("dropped_log_lines", "Log lines that standard error did not take", dropped_line_count);
     registry.register_collector(Box::new(ThreadCollector(snapshots)));

@@ -8,7 +8,7 @@ use framelog_cluster::ClusterConfig;
 use framelog_file_queue::FileJob;
 use framelog_fs::{UnreservedSpace, create_directories};
 use framelog_net::{BatchedUdpSocket, DatagramSocket, attach_xdp_sockets, has_several_source_addresses};
-use framelog_node::{HistoryConfig, Node, NodeConfig};
+use framelog_node::{HistoryConfig, Node, NodeConfig, NodeFailure};
 use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId};
 use rand::{TryRngCore, rngs::OsRng};
 use tokio::sync::mpsc;
@@ -16,6 +16,7 @@ use tokio::sync::mpsc;
 use crate::data_directory::DataDirectory;
 use crate::event_loop::{Clock, EventLoop, LoopIo};
 use crate::full_disk::retry_while_disk_is_full;
+use crate::marker_file::MarkerDirectory;
 use crate::metrics::DiskMetrics;
 use crate::scheduling::pin_thread_if_no_core_is_spare;
 use crate::supervisor::Spawner;
@@ -31,6 +32,7 @@ pub(crate) struct ServerContext {
     pub config: ServerConfig,
     pub cluster_config: ClusterConfig,
     pub data_directory: DataDirectory,
+    pub marker_directory: Option<MarkerDirectory>,
     pub clock: Clock,
     pub disk_metrics: DiskMetrics,
 }
@@ -154,10 +156,16 @@ impl ServerContext {
         let clock = self.clock.clone();
         let io = LoopIo { clock, client_socket, peer_socket, wal, file_jobs, commands, notifier };
         handle.set_restoring(false);
-        EventLoop::new(node, io).run(|node| {
+        let result = EventLoop::new(node, io).run(|node| {
             if let Err(error) = self.data_directory.write_drain_marker(thread_index, node.get_boot_id()) {
                 tracing::warn!(%error, "cannot record the drain, so a start with fewer --threads may be refused");
             }
-        })
+        });
+        if let (Err(error), Some(directory)) = (&result, &self.marker_directory)
+            && error.downcast_ref() == Some(&NodeFailure::MemoryRollback)
+        {
+            directory.remove_current_marker().with_context(|| error.to_string())?;
+        }
+        result
     }
 }

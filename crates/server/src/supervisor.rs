@@ -22,6 +22,7 @@ use crate::event_loop::Clock;
 use crate::full_disk::FullDiskRetry;
 use crate::http::{MAX_CONNECTION_COUNT, build_router, serve_connections};
 use crate::logging::{flush_log, initialize_logging};
+use crate::marker_file::MarkerDirectory;
 use crate::quarantine::start_quarantine_checks;
 use crate::scheduling::disable_huge_pages;
 use crate::seeds::{ResolvedSeeds, resolve_seeds_periodically};
@@ -73,6 +74,7 @@ pub async fn serve(
     io_factory: Arc<dyn IoFactory>,
     mut wait_for_stop_request: impl AsyncFnMut(),
 ) -> Result<()> {
+    let marker_directory = MarkerDirectory::open(config.marker_directory.as_deref(), config.server_id)?;
     let data_directory = tokio::select! {
         biased;
         result = open_data_directory(&config, &*io_factory) => result?,
@@ -97,8 +99,14 @@ pub async fn serve(
         bootstrap_address: config.bootstrap_address.clone(),
     };
     let clock = Clock { io_factory, start: Instant::now() };
-    let context =
-        Arc::new(ServerContext { config, cluster_config, data_directory, clock, disk_metrics: Default::default() });
+    let context = Arc::new(ServerContext {
+        config,
+        cluster_config,
+        data_directory,
+        marker_directory,
+        clock,
+        disk_metrics: Default::default(),
+    });
     let config = &context.config;
     let quarantines = context.data_directory.list_quarantines()?;
 
@@ -169,7 +177,7 @@ fn start_threads(context: &Arc<ServerContext>, spawner: Spawner) -> Result<Vec<T
     }
     let (context, failures) = (context.clone(), spawner.0.clone());
     spawner.spawn_thread("wal".into(), move || match replay_wal(&context, replay_senders) {
-        Ok(wal) => wal_writer.write_batches(wal),
+        Ok((wal, marker_file)) => wal_writer.write_batches(wal, marker_file),
         // The server refuses to start, which is no failure of a thread.
         Err(error) => failures.send(error).map_err(|unsent| unsent.0),
     })?;

@@ -1,15 +1,17 @@
 //! Reads the WAL once, and passes each batch to the thread that restores its node.
 
 use std::collections::btree_map::{BTreeMap, Entry};
-use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::time::Instant;
 
 use anyhow::{Context, Error, Result, bail, ensure};
+use framelog_marker::{DiskProof, RestoredLog, start_boot};
 use framelog_node::{Node, count_c8de75d_boots};
 use framelog_protocol::NodeId;
 use framelog_wal::{Batch, DEFAULT_SEGMENT_BYTES, OpenError, SharedWal};
 
 use crate::full_disk::retry_while_disk_is_full;
+use crate::marker_file::MarkerFile;
 use crate::startup::ServerContext;
 
 /// The batches in one message. A message for each batch would cost a wake-up each.
@@ -25,7 +27,10 @@ pub(crate) enum ReplayMessage {
     Batches(Vec<(u64, Vec<u8>)>),
     End {
         has_quarantine: bool,
+        restored_logs: Sender<RestoredLog>,
     },
+    /// Follows once all threads have sent their restored logs.
+    Proof(DiskProof),
 }
 
 pub(crate) fn create_replay_channel() -> (SyncSender<ReplayMessage>, Receiver<ReplayMessage>) {
@@ -40,10 +45,15 @@ pub(crate) fn restore_node(node: &mut Node, messages: Receiver<ReplayMessage>) -
                 node.restore_batch(*sequence, bytes)
                     .with_context(|| format!("WAL batch {sequence} has a valid checksum but cannot be restored"))
             })?,
-            ReplayMessage::End { has_quarantine } => {
+            ReplayMessage::End { has_quarantine, restored_logs } => {
                 if has_quarantine {
                     node.keep_unknown_history_files();
                 }
+                // This fails only if the reader has ended.
+                _ = restored_logs.send(node.get_restored_log());
+            }
+            ReplayMessage::Proof(proof) => {
+                node.set_disk_proof(proof);
                 return Ok(true);
             }
         }
@@ -52,7 +62,10 @@ pub(crate) fn restore_node(node: &mut Node, messages: Receiver<ReplayMessage>) -
 }
 
 /// Opens the WAL, and sends the batches of each running thread to its element of `threads`.
-pub(crate) fn replay_wal(context: &ServerContext, threads: Vec<SyncSender<ReplayMessage>>) -> Result<SharedWal> {
+pub(crate) fn replay_wal(
+    context: &ServerContext,
+    threads: Vec<SyncSender<ReplayMessage>>,
+) -> Result<(SharedWal, Option<MarkerFile>)> {
     let (directory, start) = (&context.data_directory, Instant::now());
     let (mut messages, mut removed_nodes) = (vec![Vec::new(); threads.len()], BTreeMap::new());
     let mut boot_counts = BTreeMap::new();
@@ -112,8 +125,33 @@ pub(crate) fn replay_wal(context: &ServerContext, threads: Vec<SyncSender<Replay
     let quarantines = directory.list_quarantines()?;
     let has_quarantine =
         report.is_quarantined || quarantines.iter().any(|quarantine| quarantine.count_bytes().ok() != Some(0));
-    threads.iter().for_each(|thread| _ = thread.send(ReplayMessage::End { has_quarantine }));
-    Ok(wal)
+    let (log_sender, restored_logs) = channel();
+    for (thread, restored_logs) in threads.iter().zip(std::iter::repeat_n(log_sender, threads.len())) {
+        _ = thread.send(ReplayMessage::End { has_quarantine, restored_logs });
+    }
+    Ok((wal, verify_disk(context, &threads, restored_logs.iter().collect())?))
+}
+
+/// Compares `logs` with the host's markers, and sends each of `threads` its proof.
+fn verify_disk(
+    context: &ServerContext,
+    threads: &[SyncSender<ReplayMessage>],
+    mut logs: Vec<RestoredLog>,
+) -> Result<Option<MarkerFile>> {
+    if logs.len() < threads.len() {
+        // A thread has failed, and reports its own error. The marker stays as it is for the next start.
+        return Ok(None);
+    }
+    logs.sort_unstable_by_key(|log| log.id.0);
+    let (marker_file, proofs) = match &context.marker_directory {
+        Some(directory) => directory.start_boot(&logs)?,
+        None => (None, start_boot(&[], &logs).proofs),
+    };
+    context.disk_metrics.has_marker.set(marker_file.is_some().into());
+    context.disk_metrics.verified_restarts.set(proofs[0].verified_boot_count as i64 - 1);
+    context.disk_metrics.is_outdated.set(proofs[0].is_outdated.into());
+    threads.iter().zip(proofs).for_each(|(thread, proof)| _ = thread.send(ReplayMessage::Proof(proof)));
+    Ok(marker_file)
 }
 
 /// Returns whether the member file of `successor_index` lists other nodes, and not the thread `thread_index`.

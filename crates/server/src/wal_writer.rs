@@ -7,10 +7,12 @@ use std::time::Instant;
 
 use anyhow::{Context, Result, ensure};
 use framelog_fs::is_disk_full;
+use framelog_marker::LogId;
 use framelog_net::Notifier;
 use framelog_node::Node;
 use framelog_wal::{Batch, BatchGroup, FULL_DISK_RETRY_INTERVAL, SharedWal};
 
+use crate::marker_file::MarkerFile;
 use crate::metrics::WalMetrics;
 
 /// The server fails once the other threads have written this much behind a thread that neither runs nor releases.
@@ -125,8 +127,8 @@ impl WalHandle {
 
 impl WalWriter {
     /// Returns when all handles are dropped, with the first I/O error, or once a stuck event loop has let the WAL grow by
-    /// `max_stall_bytes`. A failed batch is never reported as durable.
-    pub fn write_batches(self, mut wal: SharedWal) -> Result<()> {
+    /// `max_stall_bytes`. A batch is reported as durable only once it is, and `marker_file` names it.
+    pub fn write_batches(self, mut wal: SharedWal, mut marker_file: Option<MarkerFile>) -> Result<()> {
         framelog_net::request_short_time_slice();
         let (mut submitters, mut is_sync_requested) = (Vec::new(), false);
         let mut stall_byte_counts = vec![0; self.threads.len()];
@@ -142,6 +144,14 @@ impl WalWriter {
                 }
             }
             is_sync_requested = self.sync_group(&mut wal).context("cannot write or synchronize the WAL")?;
+            if let Some(marker_file) = &mut marker_file {
+                marker_file.update_marker(|marker| {
+                    for index in 0..self.threads.len() as u16 {
+                        let log_id = LogId(index.into());
+                        marker.record_sync(log_id, wal.get_synced_sequence(index), wal.get_release_sequence(index));
+                    }
+                })?;
+            }
             let group_bytes: usize = submitters.iter().map(|(.., byte_count)| byte_count).sum();
             for (thread_index, thread, byte_count) in submitters.drain(..) {
                 thread.synced_sequence.store(wal.get_synced_sequence(thread_index), Ordering::SeqCst);
@@ -208,14 +218,15 @@ mod tests {
         }
         drop(handles);
         let _stalled_submission = threads[1].submitted_batches.lock().unwrap();
-        writer.write_batches(open_wal()).unwrap();
+        writer.write_batches(open_wal(), None).unwrap();
         assert!(threads.iter().map(|thread| thread.synced_sequence.load(Ordering::SeqCst)).eq([1, 0, 1]));
     }
 
     /// Thread 1 writes one batch and never releases it. Thread 0 writes 200 kB, and releases all but its newest batch.
     fn write_behind_thread(is_thread_running: bool) -> Result<()> {
         let (mut handles, writer) = create_wal_channel((0..2).map(|_| Arc::new(Notifier::new().unwrap())));
-        let writer = std::thread::spawn(|| WalWriter { max_stall_bytes: 50_000, ..writer }.write_batches(open_wal()));
+        let writer =
+            std::thread::spawn(|| WalWriter { max_stall_bytes: 50_000, ..writer }.write_batches(open_wal(), None));
         handles[1].submit_batch(0, 0, |_| Some(1));
         for sequence in 1..=200 {
             handles[1].state.has_run.store(is_thread_running, Ordering::Relaxed);

@@ -6,8 +6,8 @@ use std::process::Command;
 use std::sync::Arc;
 
 use common::{
-    CLUSTER_SECRET, TestServer, build_options, get_thread_metrics, play_frames, play_until, start_cluster,
-    start_cluster_with_ended_rooms, wait_until,
+    CLUSTER_SECRET, TestServer, build_options, get_thread_metrics, move_to_new_host, play_frames, play_until,
+    start_cluster, start_cluster_with_ended_rooms, wait_until,
 };
 use framelog_fs::{FileSystem, MemoryFileSystem};
 use framelog_server::{IoFactory, ServeOptions};
@@ -86,7 +86,8 @@ fn the_rooms_of_a_removed_thread_are_archived_by_one_start_only() {
 /// Starts one thread on a copy of the data directory `fixture_name`, and returns the number of its archived rooms.
 fn count_records_after_upgrade(fixture_name: &str, retention_s: u32, were_threads_removed: bool) -> f64 {
     let directory = tempfile::tempdir().unwrap();
-    let options = build_options(3, directory.path()).remove(1);
+    let mut options = build_options(3, directory.path()).remove(1);
+    let _host_memory = move_to_new_host(std::slice::from_mut(&mut options));
     let path = options.data_directory.clone().unwrap();
     let status = Command::new("cp").args(["-R", &format!("tests/fixtures/c8de75d/{fixture_name}")]).arg(&path).status();
     assert!(status.unwrap().success());

@@ -17,7 +17,8 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use common::{
-    API_KEY, Player, TestServer, allow_seat_wait, build_options_in_subnet, play_frames, play_until, wait_until,
+    API_KEY, Player, TestServer, allow_seat_wait, build_options_in_subnet, move_to_new_host, play_frames, play_until,
+    wait_until,
 };
 use framelog_client::{Checkpoint, SessionConfig, UdpSession};
 use serde_json::{Value, json};
@@ -86,6 +87,7 @@ fn lock_addresses([release_octet, _]: [u8; 2]) -> File {
 struct StoredCluster {
     servers: Vec<TestServer>,
     _directory: TempDir,
+    _host_memory: TempDir,
     _address_lock: File,
 }
 
@@ -102,10 +104,11 @@ impl StoredCluster {
             Command::new("cp").arg("-R").arg(release.get_fixture_path("data/.")).arg(directory.path()).status();
         assert!(copy_status.unwrap().success());
         missing_paths.iter().for_each(|path| fs::remove_file(directory.path().join(path)).unwrap());
-        let options = build_options_in_subnet(release.subnet, release.server_count, directory.path());
+        let mut options = build_options_in_subnet(release.subnet, release.server_count, directory.path());
+        let host_memory = move_to_new_host(&mut options);
         let servers = Vec::from_iter(options.iter().map(TestServer::start));
         servers.iter().for_each(|server| server.wait_for_success("/healthz"));
-        Self { servers, _directory: directory, _address_lock: address_lock }
+        Self { servers, _directory: directory, _host_memory: host_memory, _address_lock: address_lock }
     }
 
     fn wait_until_ready(&self) {

@@ -151,6 +151,11 @@ impl SharedWal {
         self.retention.get_synced_sequence(thread_index)
     }
 
+    /// Returns the sequence below which [`Self::release_segments`] may delete the thread's batches.
+    pub fn get_release_sequence(&self, thread_index: u16) -> u64 {
+        self.release_sequences.get(&thread_index).copied().unwrap_or(0)
+    }
+
     /// Returns a release sequence that the thread should reach by writing its state again. An idle thread would otherwise
     /// keep everything that the others write on the disk.
     pub fn find_overdue_release(&self, thread_index: u16) -> Option<u64> {

@@ -4,6 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use framelog_fs::is_disk_full;
+use framelog_marker::{HostMemory, LogId};
 use framelog_wal::{FULL_DISK_RETRY_INTERVAL, SharedWal};
 
 use crate::disk::WAL_DIRECTORY;
@@ -18,13 +19,15 @@ pub(crate) struct WalWriter {
 impl WalWriter {
     /// Restores the nodes of `threads` from the WAL, which is among the first thread's files. It panics if that cannot be
     /// opened, because no fault may have that effect.
-    pub fn open(threads: &mut [NodeThread], segment_bytes: usize) -> Self {
+    pub fn open(threads: &mut [NodeThread], memory: &mut HostMemory, segment_bytes: usize) -> Self {
         let (file_system, node_id) = (Arc::new(threads[0].file_system.clone()), threads[0].member.id.node_id);
         let (wal, report) = SharedWal::open(file_system, WAL_DIRECTORY.as_ref(), segment_bytes, |batch| {
             threads[usize::from(batch.thread_index)].node.restore_batch(batch.sequence, batch.bytes)
         })
         .unwrap_or_else(|error| panic!("node {node_id} cannot open its WAL: {error}"));
-        tracing::info!(?report, "replayed the WAL");
+        let proofs = memory.start_server(&Vec::from_iter(threads.iter().map(|thread| thread.node.get_restored_log())));
+        tracing::info!(?report, ?proofs, "replayed the WAL");
+        threads.iter_mut().zip(proofs).for_each(|(thread, proof)| thread.node.set_disk_proof(proof));
         Self { wal, completion_us: None }
     }
 
@@ -46,7 +49,7 @@ impl WalWriter {
     }
 
     /// Returns false if the disk is full. The batches are then written again later.
-    pub fn complete_sync(&mut self, threads: &mut [NodeThread]) -> io::Result<bool> {
+    pub fn complete_sync(&mut self, threads: &mut [NodeThread], memory: &mut HostMemory) -> io::Result<bool> {
         let now_us = self.completion_us.take().expect("a sync is pending");
         match self.wal.sync_group() {
             Err(error) if is_disk_full(&error) => {
@@ -54,6 +57,10 @@ impl WalWriter {
                 return Ok(false);
             }
             result => result?,
+        }
+        for index in 0..threads.len() as u16 {
+            let log_id = LogId(index.into());
+            memory.record_sync(log_id, self.wal.get_synced_sequence(index), self.wal.get_release_sequence(index));
         }
         self.wal.release_segments()?;
         for (thread_index, thread) in (0..).zip(threads) {

@@ -1,8 +1,21 @@
 //! The node's side of its server's WAL: batches out, syncs in, and the release of old batches.
 
+use framelog_marker::{DiskProof, RestoredLog};
+
 use super::Node;
 
 impl Node {
+    /// Returns the extent of the restored batches, for the comparison with the host's markers. Call it after the last
+    /// [`Node::restore_batch`], and before any method that takes the time.
+    pub fn get_restored_log(&self) -> RestoredLog {
+        self.context.wal.get_restored_log(self.context.get_local().id)
+    }
+
+    /// Takes the result of that comparison. Without this call the disk is unverified.
+    pub fn set_disk_proof(&mut self, proof: DiskProof) {
+        self.context.wal.set_proof(proof);
+    }
+
     /// Moves the open WAL batch into `buffer` and returns its sequence. Several batches may await a sync.
     pub fn poll_wal_batch(&mut self, buffer: &mut Vec<u8>) -> Option<u64> {
         let context = &mut self.context;

@@ -57,6 +57,14 @@ pub fn build_options_in_subnet([first, second]: [u8; 2], count: u8, directory: &
     (0..count).map(build_server_options).collect()
 }
 
+/// Gives the servers of `options` an empty marker directory. On one host, a fixture's second copy is an outdated disk.
+#[must_use = "the directory is deleted with the result"]
+pub fn move_to_new_host(options: &mut [ServeOptions]) -> tempfile::TempDir {
+    let directory = tempfile::tempdir_in("/dev/shm").unwrap();
+    options.iter_mut().for_each(|options| options.marker_directory = Some(directory.path().to_owned()));
+    directory
+}
+
 pub struct Response {
     pub status: u16,
     pub headers: ureq::http::HeaderMap,

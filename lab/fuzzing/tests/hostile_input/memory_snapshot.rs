@@ -14,7 +14,7 @@ fn a_node_restored_from_a_memory_snapshot_stops_at_its_first_heartbeat() {
         cluster.run_for_us(downtime_us);
         cluster.nodes[index] = snapshot;
         cluster.run_for_us(15_000);
-        assert!(cluster.get_node(index).get_failure().is_some_and(|failure| failure.contains("memory snapshot")));
+        assert_eq!(cluster.get_node(index).get_failure(), Some(framelog_node::NodeFailure::MemoryRollback));
         cluster.run_for_us(1_000_000);
         cluster.assert_undisturbed(200_000);
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use framelog_cluster::ClusterConfig;
 use framelog_fs::is_disk_full;
+use framelog_marker::HostMemory;
 use framelog_node::{HistoryConfig, NodeConfig};
 use framelog_protocol::{BootId, BootstrapAddress, Member, MemberId, NodeId, ServerId, Zone};
 use framelog_scenario::{DiskState, Impairments, RandomStream, RestartDisk, ServerAction};
@@ -56,6 +57,7 @@ impl Server {
             snapshots: BTreeMap::new(),
             pause: None,
             is_powered_off: false,
+            host_memory: HostMemory::default(),
             is_draining: false,
             drain_start_us: 0,
             start_count: 0,
@@ -82,7 +84,7 @@ impl Server {
             ServerAction::Kill => self.stop_process(),
             ServerAction::PowerOff => {
                 self.stop_process();
-                self.is_powered_off = true;
+                (self.is_powered_off, self.host_memory) = (true, HostMemory::default());
             }
             ServerAction::Terminate => {
                 (self.is_draining, self.drain_start_us) = (true, now_us);
@@ -186,7 +188,7 @@ impl Server {
             files.file_system.set_write_errno(None);
             self.threads.push(NodeThread::new(config, files, local_us));
         }
-        self.wal_writer = Some(WalWriter::open(&mut self.threads, self.settings.segment_bytes));
+        self.wal_writer = Some(WalWriter::open(&mut self.threads, &mut self.host_memory, self.settings.segment_bytes));
         self.threads.iter_mut().for_each(|thread| thread.open_archive(local_us));
         self.threads.iter().for_each(|thread| thread.file_system.set_write_errno(disk_errno));
         let has_member_list = |thread: &mut NodeThread| thread.node.get_cluster().iter_known_members().count() > 1;

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use framelog_cluster::ClusterConfig;
+use framelog_marker::HostMemory;
 use framelog_node::HistoryConfig;
 use framelog_protocol::{DatagramQueue, KeyRing};
 use framelog_scenario::{FaultDirection, Impairments, RandomStream, Remote};
@@ -112,6 +113,8 @@ pub(crate) struct Server {
     snapshots: BTreeMap<usize, Vec<NodeFiles>>,
     pause: Option<Pause>,
     is_powered_off: bool,
+    /// It outlasts a process, but not a power loss.
+    host_memory: HostMemory,
     is_draining: bool,
     drain_start_us: u64,
     start_count: usize,
@@ -271,7 +274,10 @@ impl Server {
     ) -> Result<(), String> {
         let writer = self.wal_writer.as_mut().expect("the process runs");
         let segment_count = writer.get_segment_count();
-        if !writer.complete_sync(&mut self.threads).map_err(|error| format!("cannot synchronize the WAL: {error}"))? {
+        if !writer
+            .complete_sync(&mut self.threads, &mut self.host_memory)
+            .map_err(|error| format!("cannot synchronize the WAL: {error}"))?
+        {
             self.coverage.add_count("disk.full_retries", 1);
             return Ok(());
         }
@@ -358,7 +364,7 @@ impl Server {
         thread.start_file_job(end_us, || link.sample_sync_us(network));
 
         if let Some(failure) = thread.node.get_failure() {
-            return Err(failure.into());
+            return Err(failure.to_string());
         }
         if self.threads.iter().all(|thread| thread.has_left) {
             self.usage.longest_drain_us = self.usage.longest_drain_us.max(now_us - self.drain_start_us);
