@@ -341,7 +341,7 @@ impl Archive {
             }
             Body::FeedClock { clock_ms, is_reply, min_expired_age_ms } => {
                 self.feed_clock.handle_message(now_us, host, sender, clock_ms, is_reply);
-                min_expired_age_ms.into_iter().for_each(|age_ms| self.feed_clock.raise_expiry_limit(now_us, age_ms));
+                self.feed_clock.raise_expiry_limit(now_us, min_expired_age_ms);
             }
             Body::Chunk { .. } | Body::Piece { .. } => self.downloads.handle_message(context, sender, message),
             _ => self.uploads.handle_message(context, &mut self.tracker, &self.write_queue, sender, message),
@@ -373,7 +373,7 @@ impl Archive {
             return context.send_message(&sender, transfer_id, Body::Refusal);
         }
         let requested = self.downloads.accept_offer(context, &sender, transfer_id, received.offer, missing);
-        let retention_ms = Some(context.store.get_retention_ms());
+        let retention_ms = context.store.get_retention_ms();
         let answer = requested.map_or(Body::Wait { verified_chunk_total: None }, |requested| Body::Answer {
             stored,
             requested,

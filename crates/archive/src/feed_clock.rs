@@ -97,7 +97,7 @@ impl FeedClock {
 
     fn send_reading(&self, now_us: u64, host: &mut dyn Host, receiver: &Member, is_reply: bool) {
         if let Some(clock_ms) = self.get_reading_ms(now_us) {
-            let min_expired_age_ms = Some(self.get_min_expired_age_ms(now_us));
+            let min_expired_age_ms = self.get_min_expired_age_ms(now_us);
             let body = Body::FeedClock { clock_ms, is_reply, min_expired_age_ms };
             host.send_message(receiver, Message { transfer_id: 0, body });
         }

@@ -9,6 +9,7 @@ mod copies;
 mod feed_clock;
 mod files;
 mod host;
+mod migration;
 mod reader;
 mod scrubber;
 mod store;

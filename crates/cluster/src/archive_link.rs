@@ -9,8 +9,9 @@ use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_fs::FileSystem;
 use framelog_protocol::{Member, NodeId, RoomId};
 
-use crate::archived_result::{decode_result, encode_result, upgrade_result};
+use crate::archived_result::{decode_result, encode_result};
 use crate::message::{Caller, Context, Message, REPLAY_PIECE_BYTES, Reply};
+use crate::migration::result_v1_to_v2::upgrade_result;
 use crate::state::State;
 use crate::view::View;
 use crate::{LocalRoom, NodeState};

@@ -13,7 +13,7 @@ use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId, ServerId};
 use rand::RngExt;
 
 use crate::cluster_identity::Handshake;
-use crate::member_file::{Annotations, Content, decode_member_file, is_from_earlier_release};
+use crate::member_file::{Annotations, Content, decode_member_file};
 use crate::message::{Context, Message, Outbox};
 use crate::operation::{
     ControlRequest, CreationRequest, QueryKind, ResultPageBuilder, RoomPageBuilder, RoomQuery, Scan, StatusQuery,
@@ -169,8 +169,7 @@ impl Cluster {
         let introduction = match postcard::from_bytes(bytes).ok()? {
             Handshake::Introduction(introduction) => *introduction,
             Handshake::Rejection(rejection) => {
-                let address = self.state.membership.cluster_identity.handle_rejection(now_us, &rejection)?;
-                self.state.membership.request_sync(address);
+                self.state.membership.cluster_identity.handle_rejection(now_us, &rejection);
                 return None;
             }
         };
@@ -415,10 +414,7 @@ impl Cluster {
         self.state.open_archive(file_system, directory)?;
         let member_bytes = self.state.member_file.open(file_system, directory)?;
         let configuration = self.state.voter_agreement.open_file(now_us, file_system, directory)?;
-        // A downgrade has left the file behind, and the voters that it names may not be upgraded yet.
-        if !member_bytes.as_deref().is_some_and(is_from_earlier_release) {
-            self.state.voter_agreement.adopt_configuration(now_us, self.state.membership.get_view_mut(), configuration);
-        }
+        self.state.voter_agreement.adopt_configuration(now_us, self.state.membership.get_view_mut(), configuration);
         self.state.completeness.has_empty_disk = member_bytes.is_none();
         if let Some(bytes) = member_bytes {
             self.restore_members(now_us, &bytes);

@@ -7,7 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
 
-use framelog_protocol::{BootId, Member, deserialize_trailing_field};
+use framelog_protocol::{BootId, Member};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -20,8 +20,6 @@ const REJECTION_LIFETIME_US: u64 = 30_000_000;
 const WARNING_INTERVAL_US: u64 = 10_000_000;
 /// The limit of each set of hashes.
 const MAX_HASH_COUNT: usize = 8;
-/// A rejection names the address of a thread, which is up to this many ports above its server's.
-const MAX_THREAD_INDEX: u16 = 63;
 /// The most seeds that an introduction names.
 const MAX_NAMED_SEED_COUNT: usize = 32;
 
@@ -47,7 +45,6 @@ pub(crate) struct Introduction {
     foreign_hashes: Vec<u64>,
     clock_us: u64,
     /// A hash of each seed, while the node is in no cluster.
-    #[serde(deserialize_with = "deserialize_trailing_field")]
     seed_hashes: Vec<u64>,
 }
 
@@ -152,10 +149,9 @@ impl ClusterIdentity {
         }
     }
 
-    /// Iterates over the hashes that identify the local seeds. A node that is in no cluster also has those of a partial
-    /// list's address alone, by which servers of c8de75d find it.
+    /// Iterates over the hashes that identify the local seeds.
     fn iter_seed_list_hashes(&self) -> impl Iterator<Item = u64> {
-        let has_address_hashes = self.partial_list_hash.is_none() || !self.has_cluster_id();
+        let has_address_hashes = self.partial_list_hash.is_none();
         self.seed_list_hashes.iter().copied().filter(move |_| has_address_hashes).chain(self.partial_list_hash)
     }
 
@@ -257,18 +253,7 @@ impl ClusterIdentity {
                 && self.has_same_seed_addresses(other);
         let is_returning_seed = self.seed_addresses.contains(&address)
             && other_hashes.iter().any(|hash| self.shared.self_seeded_hashes.contains(hash));
-        let has_added_itself = other_hashes
-            .first()
-            .is_some_and(|hash| self.is_list_with_added_server(*hash, get_server_address(&other.member)));
-        is_local_server || has_same_id || has_same_seeds || is_returning_seed || has_added_itself
-    }
-
-    /// Returns whether `hash` is that of the local seeds and `server_address`, which is how a server of `c8de75d` with equal
-    /// `--seeds` hashes them. A node in an older cluster does not need that to find it.
-    fn is_list_with_added_server(&self, hash: u64, server_address: SocketAddr) -> bool {
-        !self.is_cluster_older_than_run()
-            && !self.seed_addresses.is_empty()
-            && hash == hash_seed_list(self.seed_addresses.iter().copied().chain([server_address]))
+        is_local_server || has_same_id || has_same_seeds || is_returning_seed
     }
 
     /// `address` is where `other` was reached, which can be an alias of its advertised address. Only thread 0
@@ -301,20 +286,10 @@ impl ClusterIdentity {
         })
     }
 
-    /// Returns the sender's address if it has the same seeds after all. It accepts this node once that contacts it.
-    pub fn handle_rejection(&mut self, now_us: u64, rejection: &Rejection) -> Option<SocketAddr> {
+    pub fn handle_rejection(&mut self, now_us: u64, rejection: &Rejection) {
         let (boot_id, clock_us) = rejection.receiver;
         if boot_id != self.local.id.boot_id || now_us.wrapping_sub(clock_us) >= REJECTION_LIFETIME_US {
-            return None;
-        }
-        let address = rejection.sender_address;
-        let mut server_addresses =
-            (0..=MAX_THREAD_INDEX).map(|index| SocketAddr::new(address.ip(), address.port().wrapping_sub(index)));
-        if rejection
-            .seed_list_hash
-            .is_some_and(|hash| server_addresses.any(|server| self.is_list_with_added_server(hash, server)))
-        {
-            return Some(address);
+            return;
         }
         self.foreign_hashes.retain(|_, time_us| now_us < *time_us + REJECTION_LIFETIME_US);
         if let Some(hash) = rejection.seed_list_hash.filter(|_| self.foreign_hashes.len() < MAX_HASH_COUNT) {
@@ -325,7 +300,6 @@ impl ClusterIdentity {
         if clock_us >= self.started_us + 4 * JOIN_DELAY_US {
             self.warn_of_other_cluster(now_us, rejection.sender_address);
         }
-        None
     }
 
     fn warn_of_other_cluster(&mut self, now_us: u64, other_address: SocketAddr) {
@@ -493,21 +467,6 @@ mod tests {
             [true; 2],
             "the two halves reject each other"
         );
-    }
-
-    #[test]
-    fn a_new_seed_contacts_and_accepts_a_server_that_adds_itself_to_the_same_seeds() {
-        for (old_seeds, expected) in [([1, 2, 3, 4], true), ([1, 2, 9, 4], false)] {
-            let (mut old_server, mut seed) =
-                (create_identity(4, 20), ClusterIdentity::new(create_identity(1, 0).local, 0));
-            old_server.set_seed_addresses(build_addresses(&old_seeds), &BTreeSet::new());
-            seed.set_seed_addresses(build_addresses(&[1, 2, 3]), &BTreeSet::new());
-            let mut rejection =
-                old_server.reject_introduction(0, seed.local.peer_address, &seed.build_introduction(0)).unwrap();
-            rejection.sender_address.set_port(7803);
-            assert_eq!(seed.handle_rejection(0, &rejection), expected.then_some(rejection.sender_address));
-            assert_eq!(seed.is_same_cluster(&old_server.build_introduction(0)), expected);
-        }
     }
 
     #[test]

@@ -37,13 +37,10 @@ pub(crate) enum CompletenessMessage {
         pending_shards: Option<Vec<Shard>>,
         failed_node_ids: Vec<NodeId>,
         page: Page,
-        #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
         knowledge: FailureKnowledge,
         /// `failed_node_ids` include several servers that were the majority.
-        #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
         is_majority: bool,
         /// The sender has started with an empty disk, and has not caught up.
-        #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
         has_empty_disk: bool,
     },
 }
@@ -171,7 +168,7 @@ impl Completeness {
     ) {
         let Some(round) = self.round.as_mut().filter(|round| round.started_us == round_id) else { return };
         let cursor = page.get_continuation().filter(|cursor| round.page_cursors.get(&sender.id) < Some(cursor));
-        let mut ages = page.into_ages();
+        let mut ages = page.ages;
         ages.retain(|(node_id, _, generation)| !is_outdated(*node_id, *generation));
         self.unconfirmed_nodes.insert_ages(context.now_us, view, ages);
         if let Some(cursor) = cursor {

@@ -7,7 +7,7 @@
 
 use std::collections::BTreeMap;
 
-use framelog_protocol::{Member, MemberId, Zone, deserialize_trailing_field};
+use framelog_protocol::{Member, MemberId, Zone};
 use rand::Rng;
 use serde::{Deserialize, Serialize};
 
@@ -55,7 +55,6 @@ pub(crate) enum CopysetMessage {
     Report {
         load: NodeLoad,
         copysets: Vec<(u64, bool)>,
-        #[serde(deserialize_with = "deserialize_trailing_field")]
         is_address_unproven: bool,
     },
     /// For a node that gets no reports from the sender's server.

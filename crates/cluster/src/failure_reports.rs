@@ -14,14 +14,11 @@ pub(crate) const MAX_FAILED_NODE_COUNT: usize = 48;
 const REQUEST_INTERVAL_US: u64 = 1_000_000;
 
 /// Whether a node knows which failed nodes must still be awaited.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum FailureKnowledge {
     /// It has finished no round, or has started close to the failures.
     Incomplete,
     Complete,
-    /// It runs an earlier release, which goes on without every node that it does not name.
-    #[default]
-    Unreported,
 }
 
 struct Report {

@@ -8,7 +8,7 @@ use crate::message::{Context, Message};
 use crate::state::State;
 use crate::view::{Shard, mix_bits};
 
-/// A server of an earlier release sends no receipt.
+/// No receipt comes if every other server is draining or down.
 const TIMEOUT_US: u64 = 2_000_000;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

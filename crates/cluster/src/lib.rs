@@ -26,6 +26,7 @@ mod local_room_index;
 mod member_file;
 mod membership;
 mod message;
+mod migration;
 mod operation;
 mod outcome;
 mod owner_scan;

@@ -12,13 +12,12 @@ use serde::{Deserialize, Serialize};
 use crate::cluster_identity::SharedIdentity;
 use crate::departures::{BucketHashes, Departure, Departures};
 use crate::directory::{Directory, StalledRooms};
+use crate::migration::member_file_v1_to_v5;
 use crate::state_file::{decode_state_file, encode_state_file, read_state_file, write_state_file};
 use crate::unconfirmed_nodes::{NodeAges, UnconfirmedNodes};
 use crate::view::{View, ViewEntry, hash_node_id, mix_bits};
 
 const FILE_NAME: &str = "members";
-/// Version 1 has only the members. Versions 2, 3 and 6 were never released. Version 4 has no dual-stack address.
-/// Version 5 has only voters, and neither generations nor departures.
 const FILE_VERSION: u8 = 7;
 const WRITE_INTERVAL_US: u64 = 250_000;
 /// How often the ages of the unconfirmed nodes are written. A restart can prolong their wait by this much.
@@ -188,27 +187,7 @@ impl MemberFile {
 /// Returns `None` if the checksum or the version of the file does not match.
 pub(crate) fn decode_member_file(bytes: &[u8]) -> Option<Content> {
     match decode_state_file(bytes)? {
-        (1, fields) => Some(migrate_content(postcard::from_bytes(fields).ok()?, Annotations::default())),
-        (4 | 5, fields) => {
-            let (voters, identity, stalled_rooms, ages): (_, _, _, Vec<(NodeId, u32)>) =
-                postcard::from_bytes(fields).ok()?;
-            let unconfirmed_nodes = ages.into_iter().map(|(node_id, age_s)| (node_id, age_s, 0)).collect();
-            Some(migrate_content(
-                voters,
-                Annotations { identity, stalled_rooms, unconfirmed_nodes, winning_rooms: Vec::new() },
-            ))
-        }
         (FILE_VERSION, fields) => postcard::from_bytes(fields).ok(),
-        _ => None,
+        (version, fields) => member_file_v1_to_v5::decode_content(version, fields),
     }
-}
-
-/// Returns whether the last run was of c8de75d or earlier.
-pub(crate) fn is_from_earlier_release(bytes: &[u8]) -> bool {
-    decode_state_file(bytes).is_some_and(|(version, _)| version < FILE_VERSION)
-}
-
-fn migrate_content(voters: Vec<Member>, annotations: Annotations) -> Content {
-    let members = voters.into_iter().map(|member| StoredMember { member, generation: 0, standing: Standing::Voter });
-    Content { members: members.collect(), annotations, departures: Vec::new() }
 }

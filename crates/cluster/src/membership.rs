@@ -7,7 +7,7 @@ use std::num::{NonZeroU8, NonZeroUsize};
 use std::time::Duration;
 
 use foca::{AccumulatingRuntime, Foca, Identity as _, NoCustomBroadcast, PeriodicParams, PostcardCodec, State, Timer};
-use framelog_protocol::{BootId, Member, MemberId, NodeId, deserialize_trailing_field};
+use framelog_protocol::{BootId, Member, MemberId, NodeId};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
@@ -71,10 +71,8 @@ pub(crate) enum MembershipMessage {
         sender: Box<Record>,
         bucket_hashes: [u32; BUCKET_COUNT],
         timestamp: Timestamp,
-        #[serde(deserialize_with = "deserialize_trailing_field")]
-        departure_hashes: Option<Box<BucketHashes>>,
-        #[serde(deserialize_with = "deserialize_trailing_field")]
-        voter_version: Option<Version>,
+        departure_hashes: Box<BucketHashes>,
+        voter_version: Version,
     },
     /// `timestamp` is that of the digest.
     DigestReply {
@@ -359,7 +357,7 @@ impl Membership {
                     Some(departure) => send_records(context, sender, vec![departure]),
                     None => self.apply_record(context, sender, *record),
                 }
-                self.send_differences(context, sender, &bucket_hashes, departure_hashes.as_deref());
+                self.send_differences(context, sender, &bucket_hashes, &departure_hashes);
             }
             MembershipMessage::Departures(entries) => self.is_view_stale |= self.departures.merge_entries(entries),
             MembershipMessage::OverdueRequest(node_ids) => {
@@ -396,7 +394,7 @@ impl Membership {
         context: &mut Context,
         receiver: &Member,
         bucket_hashes: &BucketHashes,
-        departure_hashes: Option<&BucketHashes>,
+        departure_hashes: &BucketHashes,
     ) {
         if self.sent_records_until_us > context.now_us + SENT_RECORD_BURST_US {
             return;
@@ -412,8 +410,7 @@ impl Membership {
         self.sent_records_until_us =
             self.sent_records_until_us.max(context.now_us) + records.len() as u64 * SENT_RECORD_COST_US;
         send_records(context, receiver, records);
-        let entries = departure_hashes.map(|hashes| self.departures.list_differing_entries(hashes));
-        send_departures(context, receiver, &entries.unwrap_or_default());
+        send_departures(context, receiver, &self.departures.list_differing_entries(departure_hashes));
     }
 
     pub fn advance(&mut self, context: &mut Context) {
@@ -544,8 +541,8 @@ impl Membership {
                 sender: Box::new(self.get_local_record()),
                 bucket_hashes,
                 timestamp,
-                departure_hashes: Some(Box::new(*self.departures.get_bucket_hashes())),
-                voter_version: Some(self.view.voters.get_version()),
+                departure_hashes: Box::new(*self.departures.get_bucket_hashes()),
+                voter_version: self.view.voters.get_version(),
             };
             context.send_message(target, Message::Membership(digest));
         }

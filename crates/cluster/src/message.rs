@@ -94,10 +94,8 @@ pub(crate) enum Request {
         ballot: Ballot,
         binding: KeyBinding,
         /// The receiver stands in for a silent owner, and keeps the binding as long as an owner does.
-        #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
         is_substitute: bool,
         /// The coordinator has asked several first leaders, or has found several rooms.
-        #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
         is_contested: bool,
     },
     /// Phase 2 has succeeded. It has no reply: a node that misses it only makes a repeated request slower.
@@ -172,7 +170,6 @@ pub(crate) enum Reply {
         is_established: bool,
         node_count: u32,
         /// The sender has finished no round since it started or was cut off, so the majority may not await it.
-        #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
         may_be_released: bool,
     },
     Preempted(Ballot),
@@ -191,9 +188,7 @@ pub(crate) enum Reply {
         info: Box<RoomInfo>,
         replay_size: Option<u64>,
         is_current: bool,
-        #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
         may_lack_frames: bool,
-        #[serde(deserialize_with = "framelog_protocol::deserialize_trailing_field")]
         has_hung_disk: bool,
     },
     ReplayPiece(Vec<u8>),

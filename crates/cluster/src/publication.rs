@@ -254,7 +254,7 @@ impl State {
                     && round_id <= self.now_us
                     && self.membership.get_view().iter_awaited_failures().next().is_some()
                 {
-                    let awaited_ids = (knowledge != FailureKnowledge::Incomplete).then(|| failed_node_ids.clone());
+                    let awaited_ids = (knowledge == FailureKnowledge::Complete).then(|| failed_node_ids.clone());
                     self.completeness.failure_reports.insert_report(sender.id, round_id, awaited_ids);
                     // A node that was cut off has not seen the majority shrink to the nodes that are still missing.
                     if is_majority && !self.completeness.is_established() {

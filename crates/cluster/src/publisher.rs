@@ -4,7 +4,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use framelog_protocol::{Member, MemberId, RoomId, ServerId, deserialize_trailing_field};
+use framelog_protocol::{Member, MemberId, RoomId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use crate::Host;
@@ -54,8 +54,7 @@ pub(crate) enum PublicationMessage {
     Batch {
         batch_id: u64,
         publications: Vec<Publication>,
-        /// The sender's retention, from which the lifetimes of its ended rooms follow. 0 if it is unknown.
-        #[serde(deserialize_with = "deserialize_trailing_field")]
+        /// The sender's retention, from which the lifetimes of its ended rooms follow.
         retention_s: u32,
     },
     Acknowledgement {

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use framelog_archive::Archive;
-use framelog_protocol::{RoomId, deserialize_trailing_field};
+use framelog_protocol::RoomId;
 use serde::{Deserialize, Serialize};
 
 use crate::archived_result::{decode_log_position, decode_result};
@@ -38,10 +38,8 @@ pub(crate) struct ResultBatch {
     pub has_gap: bool,
     pub entries: Vec<ResultEntry>,
     pub has_more: bool,
-    #[serde(deserialize_with = "deserialize_trailing_field")]
     pub report: Option<RetentionReport>,
     /// The results of `has_gap` expired at least this long ago.
-    #[serde(deserialize_with = "deserialize_trailing_field")]
     pub gap_age_ms: u64,
 }
 
@@ -162,7 +160,7 @@ impl State {
             clock_ms: (self.now_us / 1000) as i64,
             feed_clock_ms: self.archive.read_feed_clock_ms(self.now_us),
             retention_ms: self.config.get_retention_us() / 1000,
-            min_expired_age_ms: Some(self.archive.get_min_expired_age_ms(self.now_us)),
+            min_expired_age_ms: self.archive.get_min_expired_age_ms(self.now_us),
             max_age_ms: self.archive.get_max_age_us() / 1000,
             stable_duration_ms: (self.now_us - self.result_log.view_change.1) / 1000,
             has_quorum: view.is_settled && view.has_majority && !view.has_mass_failure && !has_two_absent_servers,

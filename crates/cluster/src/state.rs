@@ -202,7 +202,7 @@ impl State {
         let winning_room_count = self.directory.count_winning_rooms();
         match message {
             Message::Membership(message) => {
-                if let MembershipMessage::Digest { voter_version: Some(version), .. } = message {
+                if let MembershipMessage::Digest { voter_version: version, .. } = message {
                     self.voter_agreement.handle_version(context, self.membership.get_view(), sender, version);
                 }
                 self.membership.handle_message(context, sender, message)

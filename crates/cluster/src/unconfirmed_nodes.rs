@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::ops::Bound;
 
-use framelog_protocol::{BootId, MAX_JOIN_TIMEOUT_MS, MAX_MATCH_DURATION_S, NodeId, deserialize_trailing_field};
+use framelog_protocol::{BootId, MAX_JOIN_TIMEOUT_MS, MAX_MATCH_DURATION_S, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeState;
@@ -38,25 +38,13 @@ pub(crate) struct PageRequest {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Page {
-    ages: Vec<(NodeId, u32)>,
-    /// One for each of `ages`.
-    #[serde(deserialize_with = "deserialize_trailing_field")]
-    generations: Vec<u32>,
+    pub ages: NodeAges,
 }
 
 impl Page {
     /// Returns the last node if another page may follow.
     pub fn get_continuation(&self) -> Option<NodeId> {
         Some(self.ages.get(MAX_PAGE_LENGTH - 1)?.0)
-    }
-
-    pub fn into_ages(self) -> NodeAges {
-        let generations = self.generations.into_iter().chain(std::iter::repeat(0));
-        self.ages
-            .into_iter()
-            .zip(generations)
-            .map(|((node_id, age_s), generation)| (node_id, age_s, generation))
-            .collect()
     }
 }
 
@@ -189,7 +177,6 @@ impl UnconfirmedNodes {
     pub fn build_page(&self, now_us: u64, view: &View, request: PageRequest) -> Page {
         let length = if request.table_hash == self.compute_table_hash(view) { 0 } else { MAX_PAGE_LENGTH };
         let nodes = self.iter_ages(now_us, view, request.previous_node_id).take(length);
-        let (ages, generations) = nodes.map(|(node_id, age_s, generation)| ((node_id, age_s), generation)).unzip();
-        Page { ages, generations }
+        Page { ages: nodes.collect() }
     }
 }

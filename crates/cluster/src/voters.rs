@@ -47,7 +47,7 @@ pub(crate) struct Version {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Configuration {
     ballot: Ballot,
-    /// Empty until the cluster has agreed on its first voters, which it cannot while it has servers of c8de75d.
+    /// Empty until the cluster has agreed on its first voters.
     voters: Vec<Voter>,
     /// Empty unless a change is in progress, during which both lists need a majority.
     previous_voters: Vec<Voter>,

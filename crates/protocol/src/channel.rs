@@ -5,7 +5,8 @@ use std::fmt;
 use crate::cipher::{Cipher, Direction, ReplayWindow, TAG_BYTES};
 use crate::{DecodeError, MAX_DATAGRAM_BYTES, OpenError, Reader, Writer};
 
-/// The version of the client and peer wire formats.
+/// The version of the datagrams between clients and servers. Raising it locks out every shipped game, so negotiate
+/// additions instead. Servers have [`PEER_WIRE_VERSION`](crate::PEER_WIRE_VERSION) between them.
 pub const WIRE_VERSION: u8 = 2;
 /// The kind, connection id, sequence number and tag around an upstream message.
 pub const UPSTREAM_OVERHEAD_BYTES: usize = 6 + TAG_BYTES;

@@ -5,8 +5,11 @@
 
 use crate::cipher::{Cipher, Direction, ReplayWindow, TAG_BYTES};
 use crate::key_ring::SecretKeys;
-use crate::{DecodeError, KeyId, KeyRing, MAX_DATAGRAM_BYTES, OpenError, Reader, WIRE_VERSION, Writer};
+use crate::{DecodeError, KeyId, KeyRing, MAX_DATAGRAM_BYTES, OpenError, Reader, Writer};
 
+/// The version of the datagrams between servers. Clients have [`WIRE_VERSION`](crate::WIRE_VERSION). Raising it costs a
+/// full stop of the cluster, so add a message kind instead: a receiver skips the kinds that it does not know.
+pub const PEER_WIRE_VERSION: u8 = 3;
 const HEADER_BYTES: usize = 1 + 4 + size_of::<LinkId>() + 4;
 /// The largest plaintext of one peer datagram.
 pub const MAX_PEER_MESSAGE_BYTES: usize = MAX_DATAGRAM_BYTES - HEADER_BYTES - TAG_BYTES;
@@ -34,7 +37,7 @@ impl PeerHeader {
     #[inline]
     pub fn decode(datagram: &[u8]) -> Result<Self, DecodeError> {
         let mut reader = Reader::new(datagram);
-        reader.read_version("wire", WIRE_VERSION)?;
+        reader.read_version("peer wire", PEER_WIRE_VERSION)?;
         Ok(Self { key_id: KeyId(reader.read_u32()?), link_id: reader.read_array()?, sequence: reader.read_u32()? })
     }
 }
@@ -74,7 +77,7 @@ impl PeerSealer {
 
     #[inline]
     fn append_datagram(&self, plaintext: &[u8], buffer: &mut Vec<u8>) {
-        buffer.write_u8(WIRE_VERSION);
+        buffer.write_u8(PEER_WIRE_VERSION);
         buffer.write_u32(self.header.key_id.0);
         buffer.write_bytes(&self.header.link_id);
         buffer.write_u32(self.header.sequence);

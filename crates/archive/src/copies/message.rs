@@ -1,7 +1,7 @@
 //! The messages of a transfer. Its sender repeats an `Offer` or `Chunk` until it is answered.
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{MemberId, RoomId, deserialize_trailing_field};
+use framelog_protocol::{MemberId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use super::holders::MAX_HOLDER_COUNT;
@@ -31,8 +31,7 @@ pub(crate) enum Body {
         stored: RoomMask,
         requested: RoomMask,
         /// The receiver's retention. It needs no copy of an older record.
-        #[serde(deserialize_with = "deserialize_trailing_field")]
-        retention_ms: Option<i64>,
+        retention_ms: i64,
     },
     /// A chunk of the requested records can be fetched.
     Chunk {
@@ -59,18 +58,16 @@ pub(crate) enum Body {
     /// The receiver has no other answer yet.
     Wait {
         /// Set if the offer waits for a verification: the chunks that the receiver has read for all offers.
-        #[serde(deserialize_with = "deserialize_trailing_field")]
         verified_chunk_total: Option<u64>,
     },
     /// The receiver is draining, its disk is failing, or it has abandoned the transfer.
     Refusal,
-    /// The sender's reading, outside any transfer. Release `c8de75d` discards it.
+    /// The sender's reading, outside any transfer.
     FeedClock {
         clock_ms: i64,
         is_reply: bool,
         /// See [`crate::Archive::get_min_expired_age_ms`].
-        #[serde(deserialize_with = "deserialize_trailing_field")]
-        min_expired_age_ms: Option<i64>,
+        min_expired_age_ms: i64,
     },
 }
 
@@ -84,16 +81,12 @@ pub(crate) struct Offer {
     /// The sender may have the only copy.
     pub is_urgent: bool,
     /// The records are on three servers, and the copy would only add a zone.
-    #[serde(deserialize_with = "deserialize_trailing_field")]
     pub is_fourth_copy: bool,
     /// The sender's current run has written or read back every room of `stored`.
-    #[serde(deserialize_with = "deserialize_trailing_field")]
     pub is_verified: bool,
     /// The time since the sender's drain began. The receiver acknowledges only copies that it has verified since then.
-    #[serde(deserialize_with = "deserialize_trailing_field")]
     pub drain_duration_ms: Option<u32>,
     /// The rooms whose records the sender's disk has not taken, and which it can upload from their logs.
-    #[serde(deserialize_with = "deserialize_trailing_field")]
     pub logged: RoomMask,
 }
 
@@ -149,20 +142,5 @@ mod tests {
         for body in [Body::Offer(Box::new(offer)), piece] {
             assert!(postcard::to_stdvec(&Message { transfer_id: u64::MAX, body }).unwrap().len() <= 1090);
         }
-    }
-
-    #[test]
-    fn messages_of_release_c8de75d_are_decoded() {
-        let mask = RoomMask::default();
-        let offer = postcard::to_stdvec(&(7u64, 0u8, vec![RoomId(5)], mask, Vec::<MemberId>::new(), true)).unwrap();
-        let Body::Offer(offer) = postcard::from_bytes::<Message>(&offer).unwrap().body else { panic!("no offer") };
-        assert_eq!((offer.is_urgent, offer.is_fourth_copy, offer.drain_duration_ms), (true, false, None));
-        let wait = postcard::from_bytes::<Message>(&[7, 6]).unwrap();
-        assert!(offer.logged.is_empty() && matches!(wait.body, Body::Wait { verified_chunk_total: None }));
-        let answer = postcard::to_stdvec(&(7u64, 1u8, mask, mask)).unwrap();
-        assert!(matches!(
-            postcard::from_bytes::<Message>(&answer).unwrap().body,
-            Body::Answer { retention_ms: None, .. }
-        ));
     }
 }

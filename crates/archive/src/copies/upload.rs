@@ -245,14 +245,14 @@ impl Upload {
         write_queue: &WriteQueue,
         stored: RoomMask,
         requested: RoomMask,
-        receiver_retention_ms: Option<i64>,
+        receiver_retention_ms: i64,
     ) -> bool {
         let receiver_id = self.receiver.id;
         // The receiver would delete a record that is older than its retention, so it never acknowledges one.
         let expired = self.offer.select_rooms(|_, room_id| {
             let age_ms =
                 context.store.get_record(room_id).map(|record| context.store.get_clock_ms() - record.header.end_ms);
-            receiver_retention_ms.is_some_and(|retention_ms| age_ms >= Some(retention_ms))
+            age_ms >= Some(receiver_retention_ms)
         });
         for room_id in self.offer.iter_rooms(stored).chain(self.offer.iter_rooms(expired)) {
             tracker.set_evidence(room_id, receiver_id, self.evidence, context.membership);

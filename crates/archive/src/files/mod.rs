@@ -10,7 +10,6 @@
 mod batch;
 mod clock;
 mod pack;
-mod released_format;
 mod startup;
 
 pub(crate) use batch::{Batch, CHUNK_BYTES, Fragment, decode_chunk, encode_chunk, open_replay_stream};
@@ -18,6 +17,6 @@ pub(crate) use clock::ClockFile;
 pub(crate) use pack::{BLOCK_BYTES, Header, PackWriter, Record, can_open_packs, remove_pack};
 pub use startup::ArchiveFiles;
 
-fn build_data_error(message: impl Into<String>) -> std::io::Error {
+pub(crate) fn build_data_error(message: impl Into<String>) -> std::io::Error {
     std::io::Error::new(std::io::ErrorKind::InvalidData, message.into())
 }

@@ -12,8 +12,8 @@ use framelog_protocol::RoomId;
 
 use super::clock::{CLOCK_EXTENSION, EXPIRY_LIMIT_EXTENSION, FEED_CLOCK_EXTENSION};
 use super::pack::{INDEX_EXTENSION, PACK_EXTENSION, read_index};
-use super::released_format::{REPLAY_EXTENSION, open_replay_file};
 use super::{Batch, ClockFile, Header, PackWriter, Record, remove_pack};
+use crate::migration::replay_file_v1::{REPLAY_EXTENSION, open_replay_file};
 
 /// The files of release 0.1.0 whose content is on the disk twice.
 const MIGRATION_BATCH_SIZE: usize = 64;

@@ -4,7 +4,6 @@
 //! has expired. Otherwise only the logs can rule out a gap, and only if no node has come or gone since the previous page.
 
 use arrayvec::ArrayVec;
-use framelog_protocol::deserialize_trailing_field;
 use serde::{Deserialize, Serialize};
 
 use super::RunId;
@@ -27,11 +26,9 @@ pub(crate) struct RetentionReport {
     /// The node lists a majority as running, and no failure that could take every copy of a result.
     pub has_quorum: bool,
     /// See [`framelog_archive::Archive::read_feed_clock_ms`].
-    #[serde(deserialize_with = "deserialize_trailing_field")]
     pub feed_clock_ms: Option<i64>,
     /// See [`framelog_archive::Archive::get_min_expired_age_ms`].
-    #[serde(deserialize_with = "deserialize_trailing_field")]
-    pub min_expired_age_ms: Option<u64>,
+    pub min_expired_age_ms: u64,
 }
 
 /// The part of a cursor that dates its page.
@@ -43,13 +40,10 @@ pub(crate) struct UnreadAge {
     retention_ms: u64,
     clock_readings: ArrayVec<(RunId, i64), CLOCK_READING_COUNT>,
     /// Servers have been unreachable since the latest gap. Their results go on expiring, so their return is another.
-    #[serde(deserialize_with = "deserialize_trailing_field")]
     is_gap_open: bool,
     /// The lowest of the nodes' readings.
-    #[serde(deserialize_with = "deserialize_trailing_field")]
     feed_clock_ms: Option<i64>,
     /// The time from the reader's first page to that page, if it is known.
-    #[serde(deserialize_with = "deserialize_trailing_field")]
     reader_age_ms: Option<u64>,
 }
 
@@ -103,7 +97,7 @@ impl PageEvidence {
             reader_age_ms =
                 previous.reader_age_ms.zip(run_time_ms).map(|(age_ms, time_ms)| age_ms.saturating_add(time_ms));
             let carried_age_ms = previous.age_ms.saturating_add(elapsed_ms);
-            let expired_ages_ms = reports().filter_map(|report| report.min_expired_age_ms);
+            let expired_ages_ms = reports().map(|report| report.min_expired_age_ms);
             let min_expired_age_ms = expired_ages_ms.fold(retention_ms.min(previous.retention_ms), u64::min);
             let may_have_expired = carried_age_ms.saturating_add(PAGE_DURATION_MS) >= min_expired_age_ms;
             let has_changed = reports().any(|report| report.stable_duration_ms <= elapsed_ms);

@@ -23,8 +23,6 @@ const STEP_US: u64 = 1000;
 const REPAIR_INTERVAL_US: u64 = 200_000;
 const MAX_UNREAD_MESSAGE_COUNT: usize = 8192;
 const FIRST_PORT: u16 = 10_000;
-/// The variant indices with which a confirmation begins.
-const CONFIRMATION_TAGS: [u8; 2] = [5, 1];
 
 pub fn build_create_request(idempotency_key: Option<&str>) -> ApiRequest {
     let idempotency_key = idempotency_key.map(str::to_owned);
@@ -96,8 +94,6 @@ pub struct TestNode {
     pub side: usize,
     /// Longer messages from this node are lost.
     pub max_message_bytes: usize,
-    /// Its confirmations lack the last three bytes, which c8de75d does not send.
-    pub has_short_confirmations: bool,
     /// The node runs no timer and reads nothing until it has paid [`Network::message_cost_us`] for its messages so far.
     busy_until_us: u64,
     unread_messages: VecDeque<(Member, Vec<u8>)>,
@@ -286,7 +282,6 @@ impl Network {
                 is_paused: false,
                 side: 0,
                 max_message_bytes: usize::MAX,
-                has_short_confirmations: false,
                 busy_until_us: 0,
                 unread_messages: VecDeque::new(),
             });
@@ -419,10 +414,7 @@ impl Network {
         }
     }
 
-    fn deliver_message(&mut self, index: usize, sender: Member, mut bytes: Vec<u8>) {
-        if self.nodes[get_node_index(&sender)].has_short_confirmations && bytes.starts_with(&CONFIRMATION_TAGS) {
-            bytes.truncate(bytes.len() - 3);
-        }
+    fn deliver_message(&mut self, index: usize, sender: Member, bytes: Vec<u8>) {
         if self.message_cost_us == 0 {
             self.call_node(index, |cluster, now_us, host| cluster.handle_message(now_us, host, &sender, &bytes));
         } else if self.nodes[index].unread_messages.len() < MAX_UNREAD_MESSAGE_COUNT {

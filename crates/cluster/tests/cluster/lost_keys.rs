@@ -158,27 +158,6 @@ fn two_failures_just_after_a_scale_out_refuse_no_key() {
     assert_new_keys_are_bound(&mut network);
 }
 
-#[test]
-fn two_crashes_before_an_upgrade_refuse_no_key() {
-    let mut network = Network::new(11).with_servers(7);
-    // Node 0 keeps a member file that awaits both, as c8de75d does for a minute.
-    for index in [0, 5, 6] {
-        network.run_for_ms(20_000);
-        network.stop_node(index);
-    }
-    network.run_for_ms(20_000);
-    network.nodes.iter_mut().for_each(|node| node.has_short_confirmations = true);
-    for index in 0..5 {
-        network.nodes[index].has_short_confirmations = false;
-        network.restore_node(index);
-        network.run_for_ms(3000);
-    }
-    network.run_for_ms(90_000);
-    (0..5).for_each(|index| network.restore_node(index));
-    network.run_for_ms(3000);
-    assert_new_keys_are_bound(&mut network);
-}
-
 #[track_caller]
 fn assert_new_keys_are_bound(network: &mut Network) {
     for index in 0..50 {

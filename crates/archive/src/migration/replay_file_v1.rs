@@ -1,4 +1,4 @@
-//! The records of release 0.1.0: one file for each room, with a header of fixed size and then the replay.
+//! The first format of records: one file for each room, with a header of fixed size and then the replay.
 
 use std::io;
 use std::path::Path;
@@ -8,14 +8,14 @@ use framelog_fs::FileSystem;
 use framelog_protocol::RoomId;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{CHUNK_BYTES, Header, build_data_error};
+use crate::files::{CHUNK_BYTES, Header, build_data_error};
 
-pub(super) const REPLAY_EXTENSION: &str = "replay";
+pub(crate) const REPLAY_EXTENSION: &str = "replay";
 const HEADER_BYTES: usize = 256;
 
 /// Returns the header and the replay, whose last chunk fails if its digest is wrong. The result is the file's header
 /// without its checksum. The file's time is not trusted, so the room counts as having ended at `end_ms`.
-pub(super) fn open_replay_file(
+pub(crate) fn open_replay_file(
     file_system: &dyn FileSystem,
     path: &Path,
     room_id: RoomId,

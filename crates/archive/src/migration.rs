@@ -1,0 +1,3 @@
+//! Readers of the formats that earlier releases stored.
+
+pub(crate) mod replay_file_v1;
