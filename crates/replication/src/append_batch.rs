@@ -116,13 +116,12 @@ impl BatchSender {
             peer.open_bytes.truncate(old_length);
             peer.send_open_batch(&mut send);
         }
-        let ShortAppend { handle, segment, unstable_count } = *append;
+        let ShortAppend { handle, segment } = *append;
         peer.open_appends.push(SentAppend {
             slot_index,
             handle,
             length: segment.end,
             commit_length: segment.commit_length,
-            stable_length: segment.commit_length - unstable_count,
             is_rejected: false,
         });
     }
@@ -249,12 +248,7 @@ mod tests {
         let segment = &Segment { start: 1, end: 2, commit_length: 1, control: None, bytes: &[1, 7] };
         for slot_index in 0..append_count {
             let handle = HandleIssuer::default().issue_handle(slot_index).unwrap();
-            sender.add_append(
-                &create_peer(),
-                slot_index,
-                &ShortAppend { handle, segment, unstable_count: 0 },
-                &mut send,
-            );
+            sender.add_append(&create_peer(), slot_index, &ShortAppend { handle, segment }, &mut send);
         }
     }
 

@@ -2,16 +2,16 @@
 
 use framelog_protocol::{DecodeError, Reader, Writer};
 
-/// The low bits of an epoch, which a small step makes random.
-const SMALL_STEP_BITS: u32 = 8;
-/// The same for a large step.
-const LARGE_STEP_BITS: u32 = 32;
+/// The low bits of an epoch, which each recovery attempt makes random.
+const RANDOM_BIT_COUNT: u32 = 8;
+/// The bits of an epoch below its generation.
+const GENERATION_SHIFT: u32 = 32;
 
 /// Identifies one leader. Ballots compare by epoch, then by term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Ballot {
-    /// 0 until the first recovery. Nodes raise it in small steps, and only a number that the witnesses have recorded
-    /// raises it by a large one. Each step has random bits, because an old disk has forgotten its promises.
+    /// 0 until the first recovery. Its high half is the generation. Each increase has random bits, because an old disk has
+    /// forgotten its promises.
     pub epoch: u64,
     /// The Raft term within the epoch. Term 0 belongs to the coordinator of the recovery that started the epoch.
     pub term: u32,
@@ -24,15 +24,18 @@ impl Ballot {
         Some(Self { epoch: self.epoch, term: self.term.checked_add(1)? })
     }
 
-    /// Returns the ballot of a recovery attempt that no witness has recorded.
+    /// Returns the ballot of a recovery attempt by a majority.
     pub(crate) fn get_next_epoch(self, random: u64) -> Option<Self> {
-        self.raise_epoch(SMALL_STEP_BITS, random)
+        self.raise_epoch(RANDOM_BIT_COUNT, random)
     }
 
-    /// Returns the ballot that a recovery from two nodes asks the witnesses to record. The step is at least 2^31, so it
-    /// also exceeds the small steps that an old disk hides from that recovery. See `journal/forgotten-epochs.md`.
-    pub(crate) fn get_next_witnessed_epoch(self, random: u64) -> Option<Self> {
-        self.raise_epoch(LARGE_STEP_BITS, random | 1 << (LARGE_STEP_BITS - 1))
+    /// Returns the ballot of a recovery attempt by all nodes. Its generation has at least 2^23 further epochs.
+    pub(crate) fn get_next_generation(self, random: u64) -> Option<Self> {
+        self.raise_epoch(GENERATION_SHIFT, random & !(1 << (GENERATION_SHIFT - 1)))
+    }
+
+    pub(crate) fn get_generation(self) -> u64 {
+        self.epoch >> GENERATION_SHIFT
     }
 
     fn raise_epoch(self, random_bit_count: u32, random: u64) -> Option<Self> {
@@ -43,10 +46,9 @@ impl Ballot {
     /// Returns how many elections and epochs lead from `earlier` to this ballot, not counting abandoned epochs' terms.
     pub(crate) fn count_attempts_since(self, earlier: Self) -> u32 {
         let count_steps = |bit_count: u32| (self.epoch >> bit_count).saturating_sub(earlier.epoch >> bit_count);
-        let step_count = match count_steps(LARGE_STEP_BITS) {
-            0 => count_steps(SMALL_STEP_BITS),
-            // Each large step follows a small one.
-            large_step_count => 2 * large_step_count,
+        let step_count = match count_steps(GENERATION_SHIFT) {
+            0 => count_steps(RANDOM_BIT_COUNT),
+            generation_count => generation_count,
         };
         let recovery_count = u32::try_from(step_count).unwrap_or(u32::MAX);
         let first_term = if self.epoch == earlier.epoch { earlier.term } else { 0 };
@@ -104,6 +106,6 @@ mod tests {
         let second_recovery = committed.get_next_epoch(9).unwrap().get_next_epoch(3).unwrap();
         assert_eq!(second_recovery.count_attempts_since(committed), 2);
         assert_eq!(second_recovery.get_next_term().unwrap().count_attempts_since(committed), 3);
-        assert_eq!(committed.get_next_witnessed_epoch(9).unwrap().count_attempts_since(committed), 2);
+        assert_eq!(committed.get_next_generation(9).unwrap().count_attempts_since(committed), 1);
     }
 }

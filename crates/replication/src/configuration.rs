@@ -79,9 +79,9 @@ impl Configuration {
         self.halves.iter().all(|voters| voters.iter().filter(|voter| predicate(voter.id)).count() >= 2)
     }
 
-    /// Returns this configuration with each node under the identity that `find_member` gives it, if any.
-    pub fn with_identities(&self, find_member: impl Fn(NodeId) -> Option<Member>) -> Self {
-        let rename = |voters: &Voters| voters.map(|voter| find_member(voter.id.node_id).unwrap_or(voter));
+    /// Returns this configuration with each voter under the identity that `find_member` gives it, if any.
+    pub fn with_identities(&self, find_member: impl Fn(MemberId) -> Option<Member>) -> Self {
+        let rename = |voters: &Voters| voters.map(|voter| find_member(voter.id).unwrap_or(voter));
         Self::new_joint(rename(&self.halves[0]), rename(self.get_final_voters()))
     }
 

@@ -1,7 +1,8 @@
 //! One replicated log: Raft with three voters, plus recovery from restarts with old or empty disks. No I/O.
 //!
 //! A voter is a [`MemberId`](framelog_protocol::MemberId), which includes the boot id. A restarted node is therefore a
-//! new member: its WAL is a source of entries, never of votes, and ordinary votes need no disk write.
+//! new member, and ordinary votes need no disk write. With proof that its disk is complete it can succeed its earlier boot
+//! in a recovery. Without that proof, all three nodes must answer. A committed entry is final.
 //!
 //! The owner of a [`Replica`] passes a [`Host`] to each call, and calls [`Replica::advance`] after a proposal, after a
 //! WAL sync if [`Replica::is_waiting_for_sync`], and at [`Replica::get_next_deadline_us`]. It calls
@@ -20,6 +21,7 @@ mod former_members;
 mod fragment;
 mod host;
 mod log;
+mod loss;
 mod message;
 mod persistent_state;
 mod quorum;
@@ -38,6 +40,7 @@ pub use entry_run::{BLOCK_ENTRY_COUNT, Boundary, EntryRun};
 pub use fragment::{Fragment, FragmentedValue, Reassembly, Receipt};
 pub use host::{Envelope, Host};
 pub use log::{Log, PrefixStatus};
+pub use loss::{Loss, LossCause};
 pub use quorum::RecoveryRule;
 pub use record::{Restorer, RoomState, is_entries_record};
 pub use replica::{
@@ -59,6 +62,9 @@ pub const MAX_FIRST_PAYLOAD_BYTES: usize = 700;
 
 /// How many boots [`Host::get_disk_boots`] lists at most.
 pub const MAX_DISK_BOOT_COUNT: usize = 128;
+
+/// The size limit of [`Replica::set_encoded_notes`].
+pub const MAX_NOTES_BYTES: usize = 5 * MAX_NOTE_COUNT;
 
 /// How many values [`Replica::set_note`] keeps: one for each seat, and the rest for the room.
 pub const MAX_NOTE_COUNT: usize = framelog_protocol::MAX_SEAT_COUNT + 48;

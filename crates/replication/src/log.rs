@@ -282,7 +282,7 @@ impl Log {
         self.controls.push((self.get_length(), control));
     }
 
-    pub(crate) fn truncate(&mut self, length: u32) {
+    fn truncate(&mut self, length: u32) {
         self.tail.truncate(length);
         self.controls.retain(|(index, _)| *index < length);
         (self.last_control_index, self.last_ballot) =
@@ -300,13 +300,6 @@ impl Log {
             return self.get_match_bound(Position { ballot, length: segment.end });
         }
         segment.start
-    }
-
-    /// Returns the first index before the tail at which `segment` has another entry than this log.
-    #[cold]
-    pub(crate) fn find_prefix_conflict(&self, segment: &Segment) -> Option<u32> {
-        let ballot = segment.control.as_ref().map_or(self.get_ballot(segment.start), |control| control.ballot);
-        Some(self.find_first_new_index(segment, ballot)).filter(|index| *index < segment.end.min(self.get_tail_start()))
     }
 
     /// Makes the log contain `segment`, whose writer's log agrees with this one up to `segment.start`.

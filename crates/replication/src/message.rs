@@ -21,8 +21,6 @@ const REMOVAL: u8 = 8;
 const ACKNOWLEDGE_REMOVAL: u8 = 9;
 const CHECKPOINT: u8 = 16;
 const ACKNOWLEDGE_WITHOUT_PREFIX: u8 = 17;
-/// Set in a tag that is followed by an `unstable_count`. While three replicas keep up, that count is 0 and is omitted.
-const UNSTABLE_COUNT_FLAG: u8 = 0x80;
 
 /// A stack buffer for one message or record.
 pub(crate) struct Buffer(pub ArrayVec<u8, MAX_MESSAGE_BYTES>);
@@ -53,16 +51,12 @@ pub(crate) enum Message<'a> {
         ballot: Ballot,
         previous_ballot: Ballot,
         segment: Segment<'a>,
-        /// How far the stable length is below the segment's commit length.
-        unstable_count: u32,
     },
     /// The first `length` entries of the leader of `ballot` are durable at the sender.
     Acknowledge {
         ballot: Ballot,
         length: u32,
         commit_length: u32,
-        /// How far the stable length is below `commit_length`.
-        unstable_count: u32,
         /// See [`Replica::has_prefix`](crate::Replica::has_prefix).
         has_prefix: bool,
         /// What the leader may use for short appends to the sender.
@@ -86,7 +80,6 @@ pub(crate) enum Message<'a> {
     RequestVote {
         ballot: Ballot,
         position: Position,
-        restart_epoch: u64,
         is_transfer: bool,
     },
     /// The leader, whose log ends at `position`, tells the recipient to start an election now.
@@ -101,16 +94,6 @@ pub(crate) enum Message<'a> {
     },
 }
 
-#[inline(always)]
-fn write_tag(tag: u8, unstable_count: u32, writer: &mut impl Writer) {
-    if unstable_count == 0 {
-        writer.write_u8(tag);
-    } else {
-        writer.write_u8(tag | UNSTABLE_COUNT_FLAG);
-        writer.write_varint(unstable_count);
-    }
-}
-
 impl<'a> Message<'a> {
     #[inline(always)]
     pub fn send(&self, recipient: &Member, host: &mut impl Host) {
@@ -122,9 +105,8 @@ impl<'a> Message<'a> {
     #[inline(always)]
     fn encode(&self, writer: &mut impl Writer) {
         match self {
-            Self::Append { ballot, previous_ballot, segment, unstable_count } => {
-                let tag = if previous_ballot == ballot { APPEND } else { APPEND_AFTER_OLDER_BALLOT };
-                write_tag(tag, *unstable_count, writer);
+            Self::Append { ballot, previous_ballot, segment } => {
+                writer.write_u8(if previous_ballot == ballot { APPEND } else { APPEND_AFTER_OLDER_BALLOT });
                 ballot.encode(writer);
                 if previous_ballot != ballot {
                     previous_ballot.encode(writer);
@@ -136,8 +118,8 @@ impl<'a> Message<'a> {
                 ballot.encode(writer);
                 fragment.encode(writer);
             }
-            Self::Acknowledge { ballot, length, commit_length, unstable_count, has_prefix, handle } => {
-                write_tag(if *has_prefix { ACKNOWLEDGE } else { ACKNOWLEDGE_WITHOUT_PREFIX }, *unstable_count, writer);
+            Self::Acknowledge { ballot, length, commit_length, has_prefix, handle } => {
+                writer.write_u8(if *has_prefix { ACKNOWLEDGE } else { ACKNOWLEDGE_WITHOUT_PREFIX });
                 ballot.encode(writer);
                 writer.write_varint(*length);
                 writer.write_varint(*commit_length);
@@ -157,11 +139,10 @@ impl<'a> Message<'a> {
                 writer.write_u8(STATUS);
                 status.encode(writer);
             }
-            Self::RequestVote { ballot, position, restart_epoch, is_transfer } => {
+            Self::RequestVote { ballot, position, is_transfer } => {
                 writer.write_u8(REQUEST_VOTE);
                 ballot.encode(writer);
                 position.encode(writer);
-                writer.write_varint(*restart_epoch);
                 writer.write_bool(*is_transfer);
             }
             Self::Transfer { position } => {
@@ -195,9 +176,7 @@ impl<'a> Message<'a> {
 
     #[inline(always)]
     fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let tag = reader.read_u8()?;
-        let unstable_count = if tag & UNSTABLE_COUNT_FLAG == 0 { 0 } else { reader.read_varint()? };
-        Ok(match tag & !UNSTABLE_COUNT_FLAG {
+        Ok(match reader.read_u8()? {
             tag @ (APPEND | APPEND_AFTER_OLDER_BALLOT) => {
                 let ballot = Ballot::decode(reader)?;
                 let previous_ballot = if tag == APPEND { ballot } else { Ballot::decode(reader)? };
@@ -205,12 +184,11 @@ impl<'a> Message<'a> {
                 if previous_ballot > ballot || segment.control.as_ref().is_some_and(|control| control.ballot > ballot) {
                     return Err(DecodeError::Invalid("entry ballot: it exceeds the leader's"));
                 }
-                Self::Append { ballot, previous_ballot, segment, unstable_count }
+                Self::Append { ballot, previous_ballot, segment }
             }
             CHECKPOINT => Self::Checkpoint { ballot: Ballot::decode(reader)?, fragment: Fragment::decode(reader)? },
             tag @ (ACKNOWLEDGE | ACKNOWLEDGE_WITHOUT_PREFIX) => Self::Acknowledge {
                 has_prefix: tag == ACKNOWLEDGE,
-                unstable_count,
                 ballot: Ballot::decode(reader)?,
                 length: reader.read_varint()?,
                 commit_length: reader.read_varint()?,
@@ -226,7 +204,6 @@ impl<'a> Message<'a> {
             REQUEST_VOTE => Self::RequestVote {
                 ballot: Ballot::decode(reader)?,
                 position: Position::decode(reader)?,
-                restart_epoch: reader.read_varint()?,
                 is_transfer: reader.read_bool()?,
             },
             TRANSFER => Self::Transfer { position: Position::decode(reader)? },

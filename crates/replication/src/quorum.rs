@@ -1,18 +1,18 @@
-//! Which sets of nodes may choose a leader.
+//! Which sets of nodes may choose a leader. `docs/internals/replication.md` numbers the conditions.
 
-use framelog_protocol::{DecodeError, Member, Reader, Writer};
+use framelog_protocol::{DecodeError, Member, MemberId, Reader, Writer};
 
-use crate::configuration::{Configuration, Voters};
+use crate::configuration::Configuration;
 use crate::status::{Status, read_variant};
 
-/// The grounds on which a leader was chosen, strongest first.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+/// The rule under which an epoch began, as its first entry records it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum RecoveryRule {
-    /// Two voters still run, as in an ordinary election. It starts an epoch only after an unfinished recovery.
+    /// Two voters or their verified successors promised the epoch.
     Majority,
-    /// Rule 2: all three nodes answered, at least two with a log.
+    /// All three nodes promised it, at least two of them with a log.
     AllNodes,
-    /// Rule 3: two nodes answered, both with a log, or a running voter and two without one, and the players testified.
+    /// Two nodes promised it, and the players reported their histories. Only logs of releases up to 0.2 have such entries.
     Witnesses,
 }
 
@@ -37,68 +37,58 @@ pub(crate) struct Answer {
     pub status: Status,
     /// Whether the node has voted for this replica in its current ballot.
     pub has_voted: bool,
+    /// Whether this boot was first heard after the running recovery had begun, and so does not count in it (condition 4).
+    /// Its node may have committed a rival's epoch after another node's promise, and then lost its disk.
+    pub is_late: bool,
 }
 
-/// What a set of supporters permits.
+impl Answer {
+    /// Returns whether the node is `voter_id`, or a later boot that has all synced writes of `voter_id`.
+    pub fn is_voter_or_successor(&self, voter_id: MemberId) -> bool {
+        self.member.id == voter_id || self.status.is_successor_of(voter_id)
+    }
+}
+
+/// What a set of supporters permits, strongest first.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Quorum {
+    /// Two voters that have not restarted. Only they can hold an election: terms are not on disk, so a successor has
+    /// forgotten its votes (condition 1).
+    Voters,
+    /// Two voters or their verified successors.
+    Successors,
+    /// Every node, two of them with a log.
+    AllNodes,
+}
+
+/// What a candidate may count besides running voters and logs.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct Quorum {
-    pub rule: RecoveryRule,
-    /// Whether the rule counts a node that has lost its log.
-    pub is_disk_lost: bool,
-    /// Whether it counts two such nodes beside a running voter. That succeeds only while all players can testify.
-    pub has_lone_log: bool,
+pub(crate) struct QuorumOptions {
+    pub counts_successors: bool,
+    /// Whether a disk with nothing of the room is known not to have deleted it.
+    pub is_deletion_excluded: bool,
 }
 
-/// Returns the strongest rule under which `supporters`, at most one for each node, may elect a candidate.
-/// `is_committed` tells whether the candidate knows `configuration` to be committed. A disk with nothing of the room
-/// counts as a log only if `is_deletion_excluded`.
+/// Returns the strongest quorum that `supporters`, at most one for each node, form in every half of `configuration`.
 pub(crate) fn find_quorum(
     configuration: &Configuration,
-    is_committed: bool,
-    is_deletion_excluded: bool,
+    options: QuorumOptions,
     supporters: &[&Answer],
 ) -> Option<Quorum> {
-    let mut quorum = Quorum { rule: RecoveryRule::Majority, is_disk_lost: false, has_lone_log: false };
-    for voters in configuration.get_halves() {
-        // Once a joint configuration is committed, the incoming half has every committed entry. The promises of the
-        // outgoing half only exclude a recovery among its nodes, and need no log.
-        let min_log_count = if is_committed && voters != configuration.get_final_voters() { 0 } else { 2 };
-        let half = find_quorum_for_half(voters, min_log_count, is_deletion_excluded, supporters)?;
-        quorum = Quorum {
-            rule: quorum.rule.max(half.rule),
-            is_disk_lost: quorum.is_disk_lost || half.is_disk_lost,
-            has_lone_log: quorum.has_lone_log || half.has_lone_log,
-        };
-    }
-    Some(quorum)
-}
-
-fn find_quorum_for_half(
-    voters: &Voters,
-    min_log_count: u32,
-    is_deletion_excluded: bool,
-    supporters: &[&Answer],
-) -> Option<Quorum> {
-    let (mut node_count, mut log_count, mut voter_count) = (0, 0, 0);
-    for voter in voters {
-        let Some(answer) = supporters.iter().find(|answer| answer.member.id.node_id == voter.id.node_id) else {
-            continue;
-        };
-        node_count += 1;
-        if is_deletion_excluded || answer.status.position.length > 0 {
-            log_count += u32::from(answer.status.covers(voter.id));
-            voter_count += u32::from(answer.member.id == voter.id);
-        }
-    }
-    let rule = match (voter_count, node_count) {
-        (2.., _) => RecoveryRule::Majority,
-        // The running voter's log is no old copy, and an empty disk has forgotten no more than an old one may have.
-        (1, 3) if log_count < min_log_count && is_deletion_excluded => RecoveryRule::Witnesses,
-        _ if log_count < min_log_count => return None,
-        (_, 3) => RecoveryRule::AllNodes,
-        (_, 2) => RecoveryRule::Witnesses,
-        _ => return None,
+    let find_answer = |id: MemberId| supporters.iter().find(|answer| answer.member.id.node_id == id.node_id);
+    let has_majority = |predicate: fn(&Answer, MemberId) -> bool| {
+        configuration.has_majority(|voter_id| {
+            find_answer(voter_id).is_some_and(|answer| {
+                (options.is_deletion_excluded || answer.status.position.length > 0) && predicate(answer, voter_id)
+            })
+        })
     };
-    let is_disk_lost = rule != RecoveryRule::Majority && log_count < node_count;
-    Some(Quorum { rule, is_disk_lost, has_lone_log: is_disk_lost && log_count < min_log_count })
+    if has_majority(|answer, voter_id| answer.member.id == voter_id) {
+        Some(Quorum::Voters)
+    } else if options.counts_successors && has_majority(Answer::is_voter_or_successor) {
+        Some(Quorum::Successors)
+    } else {
+        let has_all_nodes = configuration.get_members().all(|voter| find_answer(voter.id).is_some());
+        (has_all_nodes && has_majority(|answer, voter_id| answer.status.covers(voter_id))).then_some(Quorum::AllNodes)
+    }
 }

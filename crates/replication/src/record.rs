@@ -17,7 +17,7 @@ use crate::persistent_state::PersistentState;
 use crate::replica::Attachments;
 use crate::segment::Segment;
 use crate::status::read_variant;
-use crate::{Host, Log, MAX_NOTE_COUNT, Replica, Tombstone};
+use crate::{Host, Log, MAX_NOTES_BYTES, Replica, Tombstone};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum RecordType {
@@ -26,7 +26,7 @@ pub(crate) enum RecordType {
     Tombstone,
     EndedTombstone,
     Checkpoint,
-    StableLength,
+    CommitLength,
     Attachment,
 }
 
@@ -52,9 +52,9 @@ pub(crate) fn write_checkpoint(log: &Log, host: &mut impl Host) -> u64 {
     host.write_record(&buffer)
 }
 
-pub(crate) fn write_stable_length(position: Position, host: &mut impl Host) {
+pub(crate) fn write_commit_length(position: Position, host: &mut impl Host) {
     let mut buffer = Buffer::new();
-    buffer.write_u8(RecordType::StableLength as u8);
+    buffer.write_u8(RecordType::CommitLength as u8);
     position.encode(&mut buffer);
     host.write_record(&buffer.0);
 }
@@ -67,7 +67,7 @@ pub(crate) fn write_state(
     record_type: RecordType,
     state: &PersistentState,
     former_members: Option<&FormerMembers>,
-    notes: &[u32],
+    notes: &[u8],
     host: &mut impl Host,
 ) -> u64 {
     let mut buffer = Buffer::new();
@@ -77,7 +77,7 @@ pub(crate) fn write_state(
     // Only a tombstone has former members, and only a replica has notes.
     if !notes.is_empty() {
         CommittedNodes::encode_optional(None, &mut buffer);
-        notes.iter().for_each(|&note| buffer.write_varint(note));
+        buffer.write_bytes(notes);
     }
     host.write_record(&buffer.0)
 }
@@ -94,12 +94,12 @@ pub enum RoomState {
 pub struct Restorer {
     state: Option<(RecordType, PersistentState)>,
     former_members: Option<Box<FormerMembers>>,
-    notes: Vec<u32>,
+    notes: Vec<u8>,
     attachments: Attachments,
     log: Log,
     commit_length: u32,
-    /// The end of a prefix that was stable. Later records may have replaced it.
-    stable_position: Position,
+    /// That of the newest record of a commit length. The entries up to it may be in deleted batches, and in a later snapshot.
+    commit_position: Position,
     /// The log that the tombstone of a removed replica has replaced.
     removed_log: Option<Box<Log>>,
     /// The batch of the next records.
@@ -126,14 +126,25 @@ impl Restorer {
 
     /// Applies the room's next record.
     pub fn apply_record(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
-        use RecordType::{Attachment, Checkpoint, EndedTombstone, Entries, ReplicaState, StableLength, Tombstone};
+        self.apply_record_up_to(bytes, u32::MAX)
+    }
+
+    /// Applies a record of a release up to 0.2, whose recovery by witnesses could discard committed entries other than entry 0.
+    /// Only checkpoints and the stable lengths, which it stored in the records of a commit length, are final.
+    pub fn apply_legacy_record(&mut self, bytes: &[u8]) -> Result<(), DecodeError> {
+        self.apply_record_up_to(bytes, 1)
+    }
+
+    /// Applies a record. One of entries raises the commit length to at most `max_commit_length`.
+    fn apply_record_up_to(&mut self, bytes: &[u8], max_commit_length: u32) -> Result<(), DecodeError> {
+        use RecordType::{Attachment, Checkpoint, CommitLength, EndedTombstone, Entries, ReplicaState, Tombstone};
         let mut reader = Reader::new(bytes);
-        let record_types = [Entries, ReplicaState, Tombstone, EndedTombstone, Checkpoint, StableLength, Attachment];
+        let record_types = [Entries, ReplicaState, Tombstone, EndedTombstone, Checkpoint, CommitLength, Attachment];
         match read_variant(&mut reader, &record_types, "record type")? {
             Checkpoint => self.apply_checkpoint(reader.read_u64()?, Log::decode_checkpoint(&mut reader)?),
             Attachment => self.attachments.push(&bytes[1..]),
-            StableLength => {
-                self.stable_position = Position::decode(&mut reader)?;
+            CommitLength => {
+                self.commit_position = Position::decode(&mut reader)?;
                 self.base_finder.finish_snapshot(self.log.get_length());
             }
             Entries => {
@@ -147,7 +158,7 @@ impl Restorer {
                     if merge.is_truncated {
                         self.commit_length = self.commit_length.min(merge.first_new_index);
                     }
-                    self.commit_length = self.commit_length.max(segment.commit_length);
+                    self.commit_length = self.commit_length.max(segment.commit_length.min(max_commit_length));
                 }
             }
             record_type => {
@@ -159,9 +170,9 @@ impl Restorer {
                 }
                 self.state = Some((record_type, state));
                 self.former_members = FormerMembers::decode(&mut reader)?;
-                self.notes.clear();
-                while !reader.is_empty() && self.notes.len() < MAX_NOTE_COUNT {
-                    self.notes.push(reader.read_varint()?);
+                self.notes = reader.read_remaining().to_vec();
+                if self.notes.len() > MAX_NOTES_BYTES {
+                    return Err(DecodeError::Invalid("size of the notes"));
                 }
             }
         }
@@ -195,11 +206,10 @@ impl Restorer {
         let (record_type, state) = self.state?;
         Some(match record_type {
             RecordType::ReplicaState => {
-                let stable_length =
-                    if self.log.contains(self.stable_position) { self.stable_position.length } else { 0 };
+                let recorded_length =
+                    if self.log.contains(self.commit_position) { self.commit_position.length } else { 0 };
                 let mut replica =
-                    Replica::from_parts(now_us, state, self.notes, self.log, self.commit_length.max(stable_length));
-                replica.mark_stable(stable_length);
+                    Replica::restore(now_us, state, self.notes, self.log, self.commit_length.max(recorded_length));
                 replica.restore_attachments(self.attachments);
                 RoomState::Replica(Box::new(replica))
             }

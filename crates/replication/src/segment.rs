@@ -32,7 +32,7 @@ impl Control {
     }
 
     /// Returns the entry's payload, unless it is entry 0. It holds the ballot so that equal chain hashes mean equal
-    /// logs: otherwise a witness could not tell a configuration entry from another leader's first entry.
+    /// logs: otherwise a receipt could not tell a configuration entry from another leader's first entry.
     pub fn get_payload(&self) -> Vec<u8> {
         let mut payload = vec![INTERNAL_ENTRY_TAG];
         self.ballot.encode(&mut payload);

@@ -57,18 +57,13 @@ impl HandleIssuer {
 pub struct ShortAppend<'a> {
     pub(crate) handle: Handle,
     pub(crate) segment: &'a Segment<'a>,
-    /// How far the stable length is below the segment's commit length.
-    pub(crate) unstable_count: u32,
 }
 
 impl ShortAppend<'_> {
     #[inline(always)]
     pub(crate) fn encode(&self, writer: &mut impl Writer) {
         self.handle.encode(writer);
-        writer.write_varint((self.segment.get_size_without_control() as u64) << 1 | u64::from(self.unstable_count > 0));
-        if self.unstable_count > 0 {
-            writer.write_varint(self.unstable_count);
-        }
+        writer.write_varint(self.segment.get_size_without_control() as u64);
         self.segment.encode(writer);
     }
 }
@@ -77,16 +72,13 @@ impl ShortAppend<'_> {
 #[derive(Clone, Copy, Debug)]
 pub struct ReceivedAppend<'a> {
     pub handle: Handle,
-    pub(crate) unstable_count: u32,
     pub(crate) segment_bytes: &'a [u8],
 }
 
 impl<'a> ReceivedAppend<'a> {
     #[inline(always)]
     pub(crate) fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let (handle, header) = (Handle::decode(reader)?, reader.read_varint::<usize>()?);
-        let unstable_count = if header & 1 == 1 { reader.read_varint()? } else { 0 };
-        Ok(Self { handle, unstable_count, segment_bytes: reader.read_bytes(header >> 1)? })
+        Ok(Self { handle: Handle::decode(reader)?, segment_bytes: reader.read_prefixed()? })
     }
 }
 
@@ -98,7 +90,6 @@ pub struct SentAppend {
     pub(crate) handle: Handle,
     pub(crate) length: u32,
     pub(crate) commit_length: u32,
-    pub(crate) stable_length: u32,
     pub(crate) is_rejected: bool,
 }
 

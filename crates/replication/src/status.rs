@@ -5,7 +5,7 @@ use framelog_protocol::{BootId, DecodeError, MemberId, Reader, Writer};
 use crate::ballot::Position;
 use crate::configuration::CommittedNodes;
 use crate::persistent_state::PersistentState;
-use crate::{Ballot, DeletionWatermark, Host, MAX_DISK_BOOT_COUNT};
+use crate::{Ballot, DeletionWatermark, Host, Loss, MAX_DISK_BOOT_COUNT, ProvenPrefix};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Activity {
@@ -35,36 +35,42 @@ pub(crate) struct Status {
     pub ballot: Ballot,
     /// The end of the log, or the floor if that is greater.
     pub position: Position,
-    /// The epoch of the newest recovery by rule 2 or 3 in the log, and in its committed entries, or 0.
-    pub restart_epoch: u64,
-    pub committed_restart_epoch: u64,
+    pub commit_length: u32,
     pub has_joined: bool,
-    /// The low 32 bits of the boot ids that have used the sender's disk, unless it has joined.
+    /// The low 32 bits of the boot ids that have used the sender's disk. Once it has joined, only the verified ones.
     pub disk_boots: Vec<u32>,
+    /// See [`Host::get_verified_boot_count`].
+    pub verified_boot_count: u8,
+    pub is_disk_outdated: bool,
     pub deletion_watermark: Option<DeletionWatermark>,
     pub activity: Activity,
     pub vote: Vote,
     pub committed_nodes: Option<CommittedNodes>,
+    /// See [`Replica::find_missing_prefix`](crate::Replica::find_missing_prefix).
+    pub missing_prefix: Option<ProvenPrefix>,
+    /// The sender's own verdict, never one that it has adopted.
+    pub loss: Option<Loss>,
 }
 
 impl Status {
     /// Returns the status of a node that has `state` and no log.
     pub fn from_state(state: &PersistentState, activity: Activity, host: &impl Host) -> Self {
+        let (boot_ids, verified_boot_count) = (host.get_disk_boots(), host.get_verified_boot_count());
+        let first_index = if state.has_joined { boot_ids.len().saturating_sub(verified_boot_count) } else { 0 };
         Self {
             ballot: state.ballot,
             position: state.floor,
-            restart_epoch: 0,
-            committed_restart_epoch: 0,
+            commit_length: 0,
             has_joined: state.has_joined,
-            disk_boots: if state.has_joined {
-                Vec::new()
-            } else {
-                host.get_disk_boots().iter().map(|id| id.0 as u32).collect()
-            },
+            disk_boots: boot_ids[first_index..].iter().map(|id| id.0 as u32).collect(),
+            verified_boot_count: verified_boot_count.min(boot_ids.len()) as u8,
+            is_disk_outdated: host.is_disk_outdated(),
             deletion_watermark: host.get_deletion_watermark().filter(|_| !state.has_joined),
             activity,
             vote: Vote::None,
             committed_nodes: state.removal.clone(),
+            missing_prefix: None,
+            loss: None,
         }
     }
 
@@ -72,7 +78,14 @@ impl Status {
     /// that lost its disk and has copied only part of the log again did not. A voter that never ran has acknowledged
     /// nothing.
     pub fn covers(&self, voter: MemberId) -> bool {
-        self.has_joined || voter.boot_id == BootId::UNKNOWN || self.disk_boots.contains(&(voter.boot_id.0 as u32))
+        voter.boot_id == BootId::UNKNOWN
+            || self.is_successor_of(voter)
+            || (!self.is_disk_outdated && (self.has_joined || self.disk_boots.contains(&(voter.boot_id.0 as u32))))
+    }
+
+    /// Returns whether the sender's disk is proven to have every synced write of `voter`, a boot of its node.
+    pub fn is_successor_of(&self, voter: MemberId) -> bool {
+        self.disk_boots.iter().rev().take(self.verified_boot_count.into()).any(|id| *id == voter.boot_id.0 as u32)
     }
 
     /// Returns whether the sender has a leader that a candidate whose log ends at `position` must leave alone.
@@ -83,15 +96,20 @@ impl Status {
     pub fn encode(&self, writer: &mut impl Writer) {
         self.ballot.encode(writer);
         self.position.encode(writer);
-        writer.write_varint(self.restart_epoch);
-        writer.write_varint(self.committed_restart_epoch);
+        writer.write_varint(self.commit_length);
         writer.write_bool(self.has_joined);
         writer.write_u8(self.disk_boots.len() as u8);
         self.disk_boots.iter().for_each(|boot_id| writer.write_u32(*boot_id));
+        writer.write_u8(self.verified_boot_count);
+        writer.write_bool(self.is_disk_outdated);
         DeletionWatermark::encode_optional(self.deletion_watermark, writer);
         writer.write_u8(self.activity as u8);
         writer.write_u8(self.vote as u8);
         CommittedNodes::encode_optional(self.committed_nodes.as_ref(), writer);
+        writer.write_bool(self.missing_prefix.is_some());
+        self.missing_prefix.inspect(|prefix| prefix.encode(writer));
+        writer.write_bool(self.loss.is_some());
+        self.loss.inspect(|loss| loss.encode(writer));
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -99,14 +117,17 @@ impl Status {
         Ok(Self {
             ballot: Ballot::decode(reader)?,
             position: Position::decode(reader)?,
-            restart_epoch: reader.read_varint()?,
-            committed_restart_epoch: reader.read_varint()?,
+            commit_length: reader.read_varint()?,
             has_joined: reader.read_bool()?,
             disk_boots: read_disk_boots(reader)?,
+            verified_boot_count: reader.read_u8()?,
+            is_disk_outdated: reader.read_bool()?,
             deletion_watermark: DeletionWatermark::decode_optional(reader)?,
             activity: read_variant(reader, &[Leading, Following, Electable, Waiting, Empty, Ended], "activity")?,
             vote: read_variant(reader, &[Vote::None, Vote::Pending, Vote::Granted], "vote")?,
             committed_nodes: CommittedNodes::decode_optional(reader)?,
+            missing_prefix: reader.read_bool()?.then(|| ProvenPrefix::decode(reader)).transpose()?,
+            loss: reader.read_bool()?.then(|| Loss::decode(reader)).transpose()?,
         })
     }
 }

@@ -14,8 +14,8 @@ const MAX_SYNC_US: u64 = 100_000;
 const RETRY_INTERVAL_US: u64 = 15_000;
 const MAX_BACKOFF_EXPONENT: u32 = 4;
 const CAMPAIGN_MARGIN_US: u64 = 100_000;
-/// Exceeds the time for which the room layer collects the players' reports.
-const WITNESS_MARGIN_US: u64 = 2_000_000;
+/// Lets a node with a slow disk or a lossy link answer before a rival starts again.
+const PROMISE_MARGIN_US: u64 = 2_000_000;
 /// Exceeds a tick at 30 Hz, so that a running room's commit length travels with its next entry.
 const REPLY_MARGIN_US: u64 = 40_000;
 /// The same while commits depend on one follower. It exceeds a tick at 60 Hz.
@@ -29,7 +29,7 @@ const MIN_WINDOW_BYTES: usize = 16 * 1024;
 /// The window of the slowest supported link and disk, rounded up.
 pub(crate) const MAX_WINDOW_BYTES: usize = 144 * 1024;
 
-const _: () = assert!(2 * RETRY_INTERVAL_US < CAMPAIGN_MARGIN_US && CAMPAIGN_MARGIN_US < WITNESS_MARGIN_US);
+const _: () = assert!(2 * RETRY_INTERVAL_US < CAMPAIGN_MARGIN_US && CAMPAIGN_MARGIN_US < PROMISE_MARGIN_US);
 
 /// The one backoff rule: `base_us`, doubled for each of `failure_count` failures, up to 16 times `base_us`.
 #[inline]
@@ -89,14 +89,14 @@ impl Timeouts {
         DEGRADED_REPLY_MARGIN_US + self.get_exchange_us()
     }
 
-    /// Returns how long a replica waits for another's campaign, which takes a poll and a vote, or for a third answer.
+    /// Returns how long a replica waits for another's campaign, which takes a poll and a vote.
     pub fn get_campaign_timeout_us(self) -> u64 {
         CAMPAIGN_MARGIN_US + 2 * self.get_exchange_us()
     }
 
-    /// Returns how long a replica lets the coordinator of a recovery collect the players' reports.
-    pub fn get_witness_timeout_us(self) -> u64 {
-        WITNESS_MARGIN_US + 2 * self.get_exchange_us()
+    /// Returns how long a replica lets the candidate of a recovery by all nodes collect the other promises.
+    pub fn get_promise_timeout_us(self) -> u64 {
+        PROMISE_MARGIN_US + 2 * self.get_exchange_us()
     }
 
     /// Returns the wait after a lost campaign or leadership: long enough for the winner's first append to arrive, plus a

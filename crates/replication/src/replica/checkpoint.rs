@@ -8,9 +8,9 @@ use super::{Replica, RoleState};
 use crate::{Ballot, EntryRun, Fragment, Host, Log, PrefixStatus};
 
 impl Replica {
-    /// Copies the oldest stable blocks of the tail, if any remain after the newest `retained_bytes`.
+    /// Copies the oldest committed blocks of the tail, if any remain after the newest `retained_bytes`.
     pub fn copy_flushable_run(&self, retained_bytes: usize) -> Option<EntryRun> {
-        self.log.copy_tail_blocks(self.log.find_flush_length(self.get_stable_length(), retained_bytes), usize::MAX)
+        self.log.copy_tail_blocks(self.log.find_flush_length(self.commit_length, retained_bytes), usize::MAX)
     }
 
     /// Drops `run` from memory and from later WAL snapshots. It comes from [`Self::copy_flushable_run`] and is durable
@@ -113,7 +113,7 @@ impl Replica {
         let Some(checkpoint) = checkpoint.filter(|log| log.get_last_position().ballot <= ballot) else { return };
         let length = checkpoint.get_length();
         if !self.log.shares_prefix(&checkpoint, length) {
-            if !self.log.shares_prefix(&checkpoint, self.get_protected_length(ballot)) {
+            if !self.log.shares_prefix(&checkpoint, self.commit_length) {
                 return;
             }
             self.install_checkpoint(checkpoint, host);
@@ -126,16 +126,8 @@ impl Replica {
         let generation = self.log.get_prefix_generation().filter(|_| is_extension);
         checkpoint.set_prefix_generation(generation.unwrap_or_else(|| host.get_random()));
         self.log = checkpoint;
-        self.handle_truncation(0);
+        self.storage.truncate(0);
         self.commit_length = self.log.get_length();
-        self.mark_stable(self.commit_length);
         self.write_installed_checkpoint(host);
-    }
-
-    /// Gives up a log whose prefix conflicts with the leader's from `index` on, which takes two damaged disks. The state
-    /// at `index` is unknown, so the replica retires, and the leader then restores it like one without a log.
-    pub(super) fn discard_conflicting_prefix(&mut self, index: u32) {
-        self.state.floor = self.state.floor.max(self.log.get_position(index));
-        self.role = RoleState::Removed { is_ended: false };
     }
 }

@@ -2,15 +2,16 @@
 
 use super::candidate::DeferralReason;
 use super::{Replica, RoleState};
+use crate::Host;
 use crate::ballot::Position;
+use crate::quorum::Quorum;
 use crate::segment::Control;
 use crate::status::Activity;
-use crate::{Host, RecoveryRule};
 
 impl Replica {
     /// A log enters an epoch only through that epoch's recovery entry, so a newer promise rules out an election.
-    pub(super) fn can_start_election(&self, rule: RecoveryRule) -> bool {
-        rule == RecoveryRule::Majority && self.get_highest_ballot().epoch == self.log.get_last_position().ballot.epoch
+    pub(super) fn can_start_election(&self, quorum: Quorum) -> bool {
+        quorum == Quorum::Voters && self.get_highest_ballot().epoch == self.log.get_last_position().ballot.epoch
     }
 
     pub(super) fn find_election_deferral(&self, host: &impl Host) -> Option<DeferralReason> {
@@ -19,12 +20,12 @@ impl Replica {
     }
 
     pub(super) fn can_win_election(&self, host: &impl Host) -> bool {
-        self.find_reachable_rule(host) == Some(RecoveryRule::Majority)
+        self.find_quorum(host, |answer| self.may_vote(answer)) == Some(Quorum::Voters)
     }
 
     pub(super) fn advance_election(&mut self, now_us: u64, host: &mut impl Host) {
-        if self.count_votes(host).is_some_and(|quorum| quorum.rule == RecoveryRule::Majority) {
-            self.win_campaign(now_us, Control::new(self.state.ballot, self.find_stable_move_target()), host);
+        if self.count_votes(host) == Some(Quorum::Voters) {
+            self.win_campaign(now_us, Control::new(self.state.ballot, self.find_committed_move_target()), host);
         }
     }
 

@@ -78,7 +78,7 @@ impl Replica {
         if !(is_handle_current && segment.control.is_none() && self.has_prefix() && self.log.contains(previous)) {
             return false;
         }
-        self.merge_append(&segment, append.unstable_count, host);
+        self.merge_append(&segment, host);
         let RoleState::Follower(follower) = &mut self.role else { return false };
         let is_accepted = follower.matched_length >= segment.end;
         if is_accepted {
@@ -96,20 +96,19 @@ impl Replica {
         leader: &Member,
         previous_ballot: Ballot,
         segment: &Segment,
-        unstable_count: u32,
         host: &mut impl Host,
     ) {
         let RoleState::Follower(follower) = &mut self.role else { return };
         let previous = Position { ballot: previous_ballot, length: segment.start };
         if !self.log.contains(previous) {
             if segment.end > segment.start {
-                follower.held_appends.get_or_insert_default().insert(previous_ballot, segment, unstable_count);
+                follower.held_appends.get_or_insert_default().insert(previous_ballot, segment);
             }
             let hint = self.log.get_position(self.log.get_match_bound(previous));
             return Message::Reject { ballot: self.state.ballot, start: segment.start, hint }.send(leader, host);
         }
         let has_held_appends = follower.held_appends.is_some();
-        self.merge_append(segment, unstable_count, host);
+        self.merge_append(segment, host);
         if has_held_appends {
             self.merge_held_appends(host);
         }
@@ -122,32 +121,25 @@ impl Replica {
         {
             let segment = append.get_segment();
             if self.log.contains(Position { ballot: append.previous_ballot, length: segment.start }) {
-                self.merge_append(&segment, append.unstable_count, host);
+                self.merge_append(&segment, host);
             }
         }
     }
 
     /// Makes the log, which equals the leader's up to `segment.start`, contain `segment`.
     #[inline(always)]
-    fn merge_append(&mut self, segment: &Segment, unstable_count: u32, host: &mut impl Host) {
-        let protected_length = self.get_protected_length(self.state.ballot);
-        let Some(merge) = self.log.merge(segment, protected_length) else {
-            if let Some(index) = self.log.find_prefix_conflict(segment).filter(|index| *index >= protected_length) {
-                self.discard_conflicting_prefix(index);
-            }
-            return;
-        };
+    fn merge_append(&mut self, segment: &Segment, host: &mut impl Host) {
+        let Some(merge) = self.log.merge(segment, self.commit_length) else { return };
         let RoleState::Follower(follower) = &mut self.role else { return };
         follower.matched_length = follower.matched_length.max(segment.end).min(self.log.get_length());
         follower.is_acknowledgement_requested |= merge.first_new_index == segment.end;
         if merge.is_truncated {
-            self.handle_truncation(merge.first_new_index);
+            self.storage.truncate(merge.first_new_index);
         }
         self.commit_length = self.commit_length.max(segment.commit_length);
         if merge.first_new_index < segment.end {
             self.write_new_entries(merge.first_new_index, host);
         }
-        self.mark_stable(segment.commit_length.saturating_sub(unstable_count));
     }
 
     /// Takes note of a message from the leader of `ballot`, and returns whether this replica follows it.
@@ -159,13 +151,6 @@ impl Replica {
         let RoleState::Follower(follower) = &mut self.role else { return false };
         follower.has_recent_append = true;
         true
-    }
-
-    /// Returns the length that the leader of `ballot` must not change.
-    #[inline]
-    pub(super) fn get_protected_length(&self, ballot: Ballot) -> u32 {
-        // Only a recovery by witnesses, which starts an epoch, can have dropped committed entries.
-        if self.log.get_ballot(self.commit_length).epoch == ballot.epoch { self.commit_length } else { 0 }
     }
 
     /// Notes that the first `length` entries are the leader's, and has that acknowledged.
@@ -182,7 +167,7 @@ impl Replica {
         }
 
         let delay_us = if host.is_suspected(leader.id) { SUSPECTED_LEADER_TIMEOUT_US } else { IDLE_CHECK_INTERVAL_US };
-        self.role = RoleState::Follower(Follower {
+        self.set_role(RoleState::Follower(Follower {
             matched_length: 0,
             acknowledged_length: 0,
             handle: None,
@@ -192,7 +177,7 @@ impl Replica {
             idle_check: Deadline::after(now_us, delay_us),
             held_appends: None,
             leader: *leader,
-        });
+        }));
     }
 
     #[inline]
@@ -205,10 +190,8 @@ impl Replica {
             follower.acknowledged_length = length;
             follower.is_acknowledgement_requested = false;
             let commit_length = self.commit_length.min(follower.matched_length);
-            let unstable_count = commit_length.saturating_sub(self.stable_length);
             let (ballot, handle) = (self.state.ballot, follower.handle);
-            Message::Acknowledge { ballot, length, commit_length, unstable_count, has_prefix, handle }
-                .send(&follower.leader, host);
+            Message::Acknowledge { ballot, length, commit_length, has_prefix, handle }.send(&follower.leader, host);
         }
         if follower.idle_check.is_due(now_us) {
             follower.idle_check = Deadline::after(now_us, IDLE_CHECK_INTERVAL_US);

@@ -15,7 +15,6 @@ const MAX_HELD_COUNT: usize = 2 * MAX_WINDOW_BYTES / MAX_PAYLOAD_BYTES;
 #[derive(Clone, Debug, Hash)]
 pub(super) struct HeldAppend {
     pub previous_ballot: Ballot,
-    pub unstable_count: u32,
     start: u32,
     end: u32,
     commit_length: u32,
@@ -37,10 +36,10 @@ pub(super) struct HeldAppends(BTreeMap<u32, HeldAppend>);
 impl HeldAppends {
     /// Keeps the append. Beyond `MAX_HELD_COUNT`, the one with the highest start is dropped.
     #[cold]
-    pub fn insert(&mut self, previous_ballot: Ballot, segment: &Segment, unstable_count: u32) {
+    pub fn insert(&mut self, previous_ballot: Ballot, segment: &Segment) {
         let Segment { start, end, commit_length, control, bytes } = segment.clone();
         let bytes = bytes.into();
-        self.0.insert(start, HeldAppend { previous_ballot, unstable_count, start, end, commit_length, control, bytes });
+        self.0.insert(start, HeldAppend { previous_ballot, start, end, commit_length, control, bytes });
         if self.0.len() > MAX_HELD_COUNT {
             self.0.pop_last();
         }
@@ -66,7 +65,7 @@ mod tests {
         let mut held = HeldAppends::default();
         for start in (10..2000).rev() {
             let segment = Segment { start, end: start + 1, commit_length: 0, control: None, bytes: &[1, 7] };
-            held.insert(Ballot::FIRST, &segment, 0);
+            held.insert(Ballot::FIRST, &segment);
         }
         assert!(std::iter::from_fn(|| held.take_next(11)).map(|append| append.start).eq([10, 11]));
         assert_eq!(std::iter::from_fn(|| held.take_next(u32::MAX)).count(), MAX_HELD_COUNT - 2);

@@ -14,9 +14,6 @@ use crate::{Ballot, Host, MAX_PAYLOAD_BYTES, SentAppend};
 /// How long a leader suspects a majority before it steps down. Followers that still hear it wait for that.
 const QUORUM_LOSS_TIMEOUT_US: u64 = 50_000;
 
-/// How long a leader leads before a player can make it start a new epoch.
-const MIN_EPOCH_DURATION_US: u64 = 250_000;
-
 /// The part of a leader's state that the hot path does not read.
 #[derive(Clone, Debug, Hash)]
 pub(super) struct Administration {
@@ -24,8 +21,6 @@ pub(super) struct Administration {
     pub replacement: Option<Replacement>,
     pub transfer: Option<Transfer>,
     pub quorum_loss: Deadline,
-    /// When `exceed_epoch` may first act.
-    pub epoch_change: Deadline,
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -115,6 +110,8 @@ impl Replica {
         answers: &[Answer],
         host: &mut impl Host,
     ) {
+        debug_assert_eq!(control.ballot, self.state.ballot, "a leader's first entry has its ballot");
+        debug_assert!(self.storage.is_promise_durable(), "the promise of {:?} is not durable", control.ballot);
         let (local, start) = (*host.get_local(), self.log.get_length());
         self.log.push_control(control.into(), payload);
         self.write_new_entries(start, host);
@@ -122,14 +119,8 @@ impl Replica {
             let answer = answers.iter().find(|answer| answer.member.id == member.id);
             Progress::new(*member, answer.map_or(start, |answer| self.log.get_match_bound(answer.status.position)))
         };
-        let administration = Administration {
-            local,
-            replacement: None,
-            transfer: None,
-            quorum_loss: Deadline::NEVER,
-            epoch_change: Deadline::after(now_us, MIN_EPOCH_DURATION_US),
-        };
-        self.role = RoleState::Leader(Leader {
+        let administration = Administration { local, replacement: None, transfer: None, quorum_loss: Deadline::NEVER };
+        self.set_role(RoleState::Leader(Leader {
             peers: self.get_members().filter(|member| member.id != local.id).map(create_progress).collect(),
             first_length: start + 1,
             local_half_mask: 0,
@@ -137,7 +128,7 @@ impl Replica {
             is_degraded: false,
             needs_administration: true,
             administration: Box::new(administration),
-        });
+        }));
         self.apply_configuration(now_us, host);
         self.advance_leader(now_us, host);
     }
@@ -157,7 +148,7 @@ impl Replica {
             peer.handle = None;
             peer.request_append();
         } else if append.length <= log_length {
-            peer.handle_acknowledgement(append.length, append.commit_length, append.stable_length, true);
+            peer.handle_acknowledgement(append.length, append.commit_length, true);
         }
         self.advance(now_us, host);
     }
@@ -188,9 +179,8 @@ impl Replica {
         }
         let (needs_administration, is_deadline_due) =
             (leader.needs_administration, leader.get_deadline().is_due(now_us));
-        self.count_stable_copies();
         if is_first_proposal_committed {
-            self.announce_lengths();
+            self.announce_commit_length();
         }
         if is_deadline_due {
             self.update_peer_liveness(now_us, host);
@@ -201,17 +191,17 @@ impl Replica {
         let has_two_prefixes = self.log.get_tail_start() > 0 && self.count_stored_prefixes() >= 2;
         let RoleState::Leader(leader) = &mut self.role else { return self.advance_candidate(now_us, host) };
         let (ballot, commit_length, is_degraded) = (self.state.ballot, self.commit_length, leader.is_degraded);
-        let source = Source {
-            log: &self.log,
-            ballot,
-            commit_length,
-            stable_length: self.stable_length,
-            is_degraded,
-            has_two_prefixes,
-        };
+        let source = Source { log: &self.log, ballot, commit_length, is_degraded, has_two_prefixes };
         for peer in &mut leader.peers {
             peer.replicate(now_us, &source, host);
         }
+    }
+
+    /// Has a leader send its commit length at once. Otherwise that waits for an entry or a retransmission.
+    pub fn announce_commit_length(&mut self) {
+        let RoleState::Leader(leader) = &mut self.role else { return };
+        let peers = leader.peers.iter_mut().filter(|peer| peer.matched_length == self.log.get_length());
+        peers.for_each(|peer| peer.request_append());
     }
 
     /// Returns the number of voters that this leader knows to store all entries before its tail.

@@ -1,8 +1,8 @@
 //! Replacing a voter and transferring leadership.
 //!
-//! A replacement has five steps: the new member catches up as a learner, the joint configuration commits, it becomes
-//! stable, the final configuration commits, and the old member is told. A new leader
-//! finishes a change that reached the log and forgets one that did not.
+//! A replacement has four steps: the new member catches up as a learner, the joint configuration commits, the final
+//! configuration commits, and the old member is told. A new leader finishes a change that reached the log and forgets one
+//! that did not.
 
 use framelog_protocol::{Member, MemberId};
 
@@ -132,26 +132,12 @@ impl Replica {
         self.get_replacement().is_some() || !self.is_configuration_settled()
     }
 
-    /// Returns the log length that must become stable before this leader or candidate completes a move to another node.
-    ///
-    /// The two nodes that miss a move, one cut off and one restored from an old disk, could otherwise recover the room
-    /// by witnesses while the other two carry on.
-    #[inline]
-    pub fn get_awaited_receipt(&self) -> Option<u32> {
-        match &self.role {
-            RoleState::Leader(leader) if leader.half_count == 2 => {}
-            RoleState::Candidate(_) => {}
-            _ => return None,
-        }
+    /// Returns the final configuration of a move whose joint configuration is known to be committed. Every later leader
+    /// needs a majority of those voters, so they alone may choose one that appends it (condition 5).
+    /// See journal/joint-move-after-a-second-death.md.
+    pub(super) fn find_committed_move_target(&self) -> Option<Configuration> {
         let (position, configuration) = self.log.get_configurations(self.log.get_length()).next()?;
-        (configuration.is_move() && self.stable_length < position.length).then_some(position.length)
-    }
-
-    /// Returns the final configuration of a move whose joint configuration is stable. Every later leader needs a majority of
-    /// those voters, so they alone may elect one that appends it. See journal/joint-move-after-a-second-death.md.
-    pub(super) fn find_stable_move_target(&self) -> Option<Configuration> {
-        let (position, configuration) = self.log.get_configurations(self.log.get_length()).next()?;
-        (configuration.is_move() && position.length <= self.stable_length)
+        (configuration.is_move() && position.length <= self.commit_length)
             .then(|| Configuration::new(*configuration.get_final_voters()))
     }
 
@@ -220,7 +206,7 @@ impl Replica {
         }
     }
 
-    /// Recovery rule 1: adds `sender` as a learner if it is a new boot of a voter's node, or of the learner's.
+    /// Adds `sender` as a learner if it is a new boot of a voter's node, or of the learner's.
     pub(super) fn rejoin_restarted_node(&mut self, now_us: u64, sender: &Member, host: &mut impl Host) {
         let replacement = self.get_replacement();
         if host.is_suspected(sender.id) || replacement.is_some_and(|(_, learner)| !host.is_suspected(learner.id)) {
@@ -229,14 +215,7 @@ impl Replica {
         let is_previous_boot = |member: &Member| member.id.node_id == sender.id.node_id && host.is_suspected(member.id);
         let voter_id = self.get_members().find(|voter| is_previous_boot(voter)).map(|voter| voter.id);
         let replaced_id = replacement.filter(|(_, learner)| is_previous_boot(learner)).map(|(old_id, _)| old_id);
-        if voter_id.is_some()
-            && self.get_awaited_receipt().is_some()
-            && let RoleState::Leader(leader) = &mut self.role
-        {
-            // It cannot become a voter before the move completes, but its copy may be what completes it.
-            leader.peers.retain(|peer| peer.half_mask != 0 || peer.member.id.node_id != sender.id.node_id);
-            leader.peers.push(Progress::new(*sender, self.log.get_length()));
-        } else if let Some(old_id) = voter_id.or(replaced_id) {
+        if let Some(old_id) = voter_id.or(replaced_id) {
             // After a refusal the next poll or probe leads here again.
             let _ = self.replace_member(now_us, old_id, *sender, host);
         }
@@ -276,9 +255,7 @@ impl Replica {
         }
         let voters = *configuration.get_final_voters();
         if configuration.is_joint() {
-            if self.get_awaited_receipt().is_none() {
-                self.append_configuration(now_us, Configuration::new(voters), host);
-            }
+            self.append_configuration(now_us, Configuration::new(voters), host);
             return false;
         }
         if let Some(replacement) = &leader.administration.replacement {
@@ -303,6 +280,7 @@ impl Replica {
     }
 
     fn append_configuration(&mut self, now_us: u64, configuration: Configuration, host: &mut impl Host) {
+        debug_assert!(self.is_current_leader(), "a leader changes the configuration before its first commit");
         let control = Control::new(self.state.ballot, Some(configuration));
         let payload = control.get_payload();
         self.log.push_control(control.into(), &payload);

@@ -5,29 +5,32 @@ mod candidate;
 mod checkpoint;
 mod election;
 mod follower;
-mod forgotten_epochs;
 mod held_appends;
 mod leader;
 mod membership;
+mod obsolete;
 mod polling;
 mod progress;
 mod proven_prefix;
+mod recoverability;
 mod recovery;
 mod removal;
-mod stable_prefix;
 mod storage;
+mod support;
 mod voting;
 
 use framelog_protocol::{Member, MemberId, prefetch, prefetch_prefix};
 
 pub(crate) use self::attachments::Attachments;
-pub use self::candidate::Recoverability;
 use self::candidate::{Candidate, CandidateState};
 use self::follower::Follower;
 use self::leader::Leader;
 pub use self::membership::MembershipError;
+pub use self::obsolete::{HistoryCheck, WitnessOutcome, WitnessReport};
 pub use self::proven_prefix::ProvenPrefix;
-pub use self::recovery::{HistoryCheck, Recovery, WitnessOutcome, WitnessReport};
+pub use self::recoverability::Recoverability;
+pub use self::recovery::Recovery;
+use self::recovery::RecoveryDelay;
 use self::storage::Storage;
 use crate::ballot::Position;
 use crate::configuration::{Configuration, has_distinct_servers};
@@ -78,30 +81,22 @@ enum RoleState {
 #[repr(C)] // Keeps the fields of the hot path together.
 pub struct Replica {
     commit_length: u32,
-    stable_length: u32,
-    /// The shortest length that the log was truncated to since `take_truncated_length`.
-    truncated_length: Option<u32>,
     storage: Storage,
     log: Log,
     state: PersistentState,
     role: RoleState,
     /// The candidate that has this replica's vote in `state.ballot`.
     voted_for: Option<MemberId>,
-    /// The highest ballot that another node or a witness has reported. This replica's next campaign exceeds it.
+    /// The highest ballot that another node has reported. This replica's next campaign exceeds it.
     highest_reported_ballot: Ballot,
-    /// The highest epoch that this replica has asked the witnesses to record. No ballot may derive from it before they have.
-    requested_epoch: u64,
-    /// The epoch of the latest leader whose status was needed, and the restart epoch of its log.
-    verified_leader: Option<(u64, u64)>,
+    recovery_delay: RecoveryDelay,
     has_client_contact: bool,
     proven_prefix: ProvenPrefix,
-    /// See [`Self::set_may_have_witnesses`].
-    may_have_witnesses: bool,
     /// The voter for which this replica last stepped down, because it may have deleted the room.
     empty_voter_id: Option<MemberId>,
     former_members: Option<Box<FormerMembers>>,
-    /// See [`Self::set_note`].
-    notes: Vec<u32>,
+    /// See [`Self::set_encoded_notes`].
+    notes: Vec<u8>,
     attachments: Attachments,
     incoming_checkpoint: Option<Box<Reassembly>>,
 }
@@ -146,32 +141,28 @@ impl Replica {
         matches!(Message::open(envelope), Some(Message::Append { .. } | Message::Checkpoint { .. }))
     }
 
-    pub(crate) fn from_parts(
-        now_us: u64,
-        mut state: PersistentState,
-        notes: Vec<u32>,
-        log: Log,
-        commit_length: u32,
-    ) -> Self {
+    /// Returns the replica of a node that has just restarted.
+    pub(crate) fn restore(now_us: u64, state: PersistentState, notes: Vec<u8>, log: Log, commit_length: u32) -> Self {
+        let recovery_delay = RecoveryDelay::after_restart(now_us);
+        Self { notes, recovery_delay, ..Self::from_parts(now_us, state, log, commit_length) }
+    }
+
+    fn from_parts(now_us: u64, mut state: PersistentState, log: Log, commit_length: u32) -> Self {
         state.ballot = state.ballot.max(log.get_last_position().ballot);
         Self {
             commit_length,
-            stable_length: log.get_tail_start().min(commit_length),
-            truncated_length: None,
             storage: Storage::new(log.get_length()),
             role: RoleState::Candidate(Candidate::new(CandidateState::Polling, now_us)),
             log,
             state,
             voted_for: None,
             highest_reported_ballot: Ballot::default(),
-            requested_epoch: 0,
-            verified_leader: None,
+            recovery_delay: RecoveryDelay::default(),
             has_client_contact: false,
             proven_prefix: ProvenPrefix::default(),
-            may_have_witnesses: false,
             empty_voter_id: None,
             former_members: None,
-            notes,
+            notes: Vec::new(),
             attachments: Attachments::default(),
             incoming_checkpoint: None,
         }
@@ -179,7 +170,7 @@ impl Replica {
 
     /// Returns a replica with an empty log, having written `state`.
     pub(crate) fn start(now_us: u64, state: PersistentState, host: &mut impl Host) -> Self {
-        let replica = Self::from_parts(now_us, state, Vec::new(), Log::default(), 0);
+        let replica = Self::from_parts(now_us, state, Log::default(), 0);
         replica.write_state(host);
         replica
     }
@@ -189,28 +180,20 @@ impl Replica {
         let Some(message) = Message::open(&envelope).filter(|_| !self.is_removed()) else { return };
         let sender = envelope.sender;
         match message {
-            Message::Append { ballot, .. } | Message::Checkpoint { ballot, .. } if self.needs_leader_status(ballot) => {
-                self.send_poll(sender, host);
-            }
-            Message::Append { ballot, previous_ballot, segment, unstable_count } => {
+            Message::Append { ballot, previous_ballot, segment } => {
                 if envelope.is_for_this_boot && ballot >= self.state.ballot {
                     if self.follow_leader(now_us, sender, ballot, host) {
-                        self.handle_append(sender, previous_ballot, &segment, unstable_count, host);
+                        self.handle_append(sender, previous_ballot, &segment, host);
                     }
                 } else {
                     self.send_status(sender, host);
                 }
             }
-            Message::Acknowledge { ballot, length, commit_length, unstable_count, has_prefix, handle } => {
+            Message::Acknowledge { ballot, length, commit_length, has_prefix, handle } => {
                 let is_valid = ballot == self.state.ballot && length <= self.log.get_length();
                 if let Some(peer) = self.find_peer(sender.id).filter(|_| is_valid) {
                     peer.handle = handle;
-                    peer.handle_acknowledgement(
-                        length,
-                        commit_length,
-                        commit_length.saturating_sub(unstable_count),
-                        has_prefix,
-                    );
+                    peer.handle_acknowledgement(length, commit_length, has_prefix);
                 }
             }
             Message::Checkpoint { ballot, fragment } if envelope.is_for_this_boot && ballot >= self.state.ballot => {
@@ -220,10 +203,7 @@ impl Replica {
             Message::Reject { ballot, start, hint } => self.handle_rejection(sender.id, ballot, start, hint),
             Message::Poll(status) => self.handle_poll(now_us, sender, status, host),
             Message::Status(status) => self.handle_status(now_us, sender, status, host),
-            Message::RequestVote { restart_epoch, .. } if self.is_obsolete_log(restart_epoch) => {
-                self.send_status(sender, host);
-            }
-            Message::RequestVote { ballot, position, is_transfer, .. } => {
+            Message::RequestVote { ballot, position, is_transfer } => {
                 self.handle_vote_request(now_us, sender, ballot, position, is_transfer, host);
             }
             Message::Transfer { position } => self.handle_transfer(now_us, position, host),
@@ -247,6 +227,29 @@ impl Replica {
         }
         if !self.state.has_joined {
             self.record_committed_admission(host);
+        }
+        debug_assert!(
+            (self.log.get_tail_start()..=self.log.get_length()).contains(&self.commit_length),
+            "commit_length {} is outside the tail {}..={}",
+            self.commit_length,
+            self.log.get_tail_start(),
+            self.log.get_length()
+        );
+        debug_assert!(
+            self.log.get_last_position().ballot <= self.state.ballot,
+            "the log ends at {:?}, above the ballot {:?}",
+            self.log.get_last_position(),
+            self.state.ballot
+        );
+    }
+
+    fn set_role(&mut self, role: RoleState) {
+        let old_role = self.get_role();
+        self.role = role;
+        if self.get_role() != old_role {
+            let Ballot { epoch, term } = self.state.ballot;
+            let (role, length, commit_length) = (self.get_role(), self.log.get_length(), self.commit_length);
+            tracing::debug!(?old_role, ?role, epoch, term, length, commit_length, "the replica's role has changed");
         }
     }
 
@@ -327,11 +330,6 @@ impl Replica {
         self.get_members().find(|member| member.id != leader_id)
     }
 
-    /// Sets whether a player may testify to a recovery. Without one, a lone log starts none.
-    pub fn set_may_have_witnesses(&mut self, may_have_witnesses: bool) {
-        self.may_have_witnesses = may_have_witnesses;
-    }
-
     /// Iterates over the voters of the newest configuration in rank order: three, or four during a change.
     pub fn get_members(&self) -> impl Iterator<Item = &Member> {
         self.log.get_configuration().into_iter().flat_map(Configuration::get_members)
@@ -364,7 +362,7 @@ impl Replica {
         self.log.get_ballot(self.commit_length).epoch
     }
 
-    /// Returns the number of entries known to be committed. It decreases only after a recovery by witnesses.
+    /// Returns the number of entries known to be committed. They are final, and it decreases only at a restart.
     #[inline]
     pub fn get_commit_length(&self) -> u32 {
         self.commit_length
@@ -373,15 +371,6 @@ impl Replica {
     #[inline]
     pub fn get_log(&self) -> &Log {
         &self.log
-    }
-
-    /// Returns the shortest length that the log was truncated to since the last call.
-    ///
-    /// After a recovery by witnesses that length can be below an earlier commit length: the entries removed were
-    /// committed but reached no player. State derived from them must be rebuilt.
-    #[inline]
-    pub fn take_truncated_length(&mut self) -> Option<u32> {
-        self.truncated_length.take()
     }
 
     /// Returns the position that a candidate's log must reach to get this replica's vote.

@@ -6,7 +6,6 @@ use super::{Replica, RoleState};
 use crate::configuration::CommittedNodes;
 use crate::deletion::Deletion;
 use crate::message::Message;
-use crate::quorum::Answer;
 use crate::status::{Activity, Status, Vote};
 use crate::{Ballot, Host};
 
@@ -42,19 +41,19 @@ impl Replica {
         let is_peer = self.get_peer_lag(recipient_id).is_some();
         Status {
             position: self.get_effective_position(),
-            restart_epoch: self.get_restart_epoch(self.log.get_length()),
-            committed_restart_epoch: self.get_restart_epoch(self.commit_length),
+            commit_length: self.commit_length,
             vote,
             committed_nodes: if is_peer { None } else { self.get_committed_nodes() },
+            missing_prefix: self.find_missing_prefix(),
+            loss: self.get_own_loss(),
             ..Status::from_state(&self.state, self.get_activity(host), host)
         }
     }
 
-    fn get_activity(&self, host: &impl Host) -> Activity {
+    pub(super) fn get_activity(&self, host: &impl Host) -> Activity {
         let local_id = host.get_local().id;
         let is_live = |member_id| member_id == local_id || !host.is_suspected(member_id);
-        let move_target = self.find_stable_move_target();
-        match (&self.role, self.get_candidate_configuration().map(|voters| move_target.as_ref().unwrap_or(voters))) {
+        match (&self.role, self.get_deciding_configuration()) {
             (RoleState::Leader(_), _) => Activity::Leading,
             (RoleState::Follower(_), _) => Activity::Following,
             (RoleState::Removed { is_ended: true }, _) => Activity::Ended,
@@ -100,7 +99,9 @@ impl Replica {
     pub(super) fn handle_status(&mut self, now_us: u64, sender: &Member, status: Status, host: &mut impl Host) {
         let is_electable = status.activity == Activity::Electable;
         self.check_leader_link(now_us, |leader_id| is_electable && leader_id != sender.id, host);
-        self.compare_epochs(now_us, &status, host);
+        if let Some(prefix) = status.missing_prefix {
+            self.require_prefix(now_us, prefix, host);
+        }
         if self.check_removal(sender.id, &status, host) {
             return;
         }
@@ -131,12 +132,9 @@ impl Replica {
                 Some(_) => {}
                 None => self.rejoin_restarted_node(now_us, sender, host),
             },
-            RoleState::Candidate(candidate) => {
+            RoleState::Candidate(_) => {
                 self.highest_reported_ballot = self.highest_reported_ballot.max(status.ballot);
-                if !host.is_suspected(sender.id) && sender.id.node_id != host.get_local().id.node_id {
-                    let has_voted = (status.ballot, status.vote) == (self.state.ballot, Vote::Granted);
-                    candidate.add_answer(Answer { member: *sender, status, has_voted });
-                }
+                self.add_answer(sender, status, host);
             }
             _ => {}
         }

@@ -36,7 +36,6 @@ pub(super) struct Source<'a> {
     pub log: &'a Log,
     pub ballot: Ballot,
     pub commit_length: u32,
-    pub stable_length: u32,
     /// Whether a voter is suspected, so that commits may be waiting for another voter's catch-up.
     pub is_degraded: bool,
     /// Whether two voters store all entries before the tail. A peer that installs the checkpoint discards its own tail.
@@ -51,8 +50,7 @@ pub(super) struct Progress {
     /// Where a retransmission starts: `matched_length`, or an estimate above it that is not yet confirmed.
     base_length: u32,
     sent_length: u32,
-    acknowledged_commit_length: u32,
-    pub acknowledged_stable_length: u32,
+    pub acknowledged_commit_length: u32,
     /// That of `timeouts`.
     reply_timeout_us: u32,
     pub deadline: Deadline,
@@ -85,7 +83,6 @@ impl Progress {
             base_length,
             sent_length: base_length,
             acknowledged_commit_length: 0,
-            acknowledged_stable_length: 0,
             deadline: Deadline::NEVER,
             handle: None,
             half_mask: 0,
@@ -155,12 +152,11 @@ impl Progress {
     }
 
     #[inline]
-    pub fn handle_acknowledgement(&mut self, length: u32, commit_length: u32, stable_length: u32, has_prefix: bool) {
+    pub fn handle_acknowledgement(&mut self, length: u32, commit_length: u32, has_prefix: bool) {
         if length >= self.matched_length {
             self.has_prefix = has_prefix;
         }
         self.acknowledged_commit_length = self.acknowledged_commit_length.max(commit_length);
-        self.acknowledged_stable_length = self.acknowledged_stable_length.max(stable_length);
         self.matched_length = self.matched_length.max(length);
         if length >= self.base_length {
             if (self.base_length + 1..self.sent_length).contains(&length) && !self.is_throttled {
@@ -182,7 +178,7 @@ impl Progress {
         if start == self.matched_length {
             // A peer that was removed and added again has discarded entries whose acknowledgement arrived late.
             self.matched_length = bound;
-            (self.acknowledged_commit_length, self.acknowledged_stable_length) = (0, 0);
+            self.acknowledged_commit_length = 0;
         }
         self.probe_from(bound.max(self.matched_length));
     }
@@ -190,7 +186,7 @@ impl Progress {
     /// Starts again from entry 0 for a peer that has no log.
     pub fn restart(&mut self) {
         if !(self.is_probing && self.base_length == 0) {
-            (self.matched_length, self.acknowledged_commit_length, self.acknowledged_stable_length) = (0, 0, 0);
+            (self.matched_length, self.acknowledged_commit_length) = (0, 0);
             self.probe_from(0);
         }
     }
@@ -214,7 +210,6 @@ impl Progress {
         // A suspected peer is probed even in an idle room: if its node restarts with an empty disk, it cannot poll.
         let is_current = self.matched_length == source.log.get_length()
             && self.acknowledged_commit_length >= source.commit_length
-            && self.acknowledged_stable_length >= source.stable_length
             && self.has_prefix
             && !self.is_suspected;
         if self.deadline.is_due(now_us) {
@@ -338,13 +333,12 @@ impl Progress {
             && (1..=MAX_REPEATED_BYTES).contains(&segment.bytes.len());
         self.handle_sent(now_us, source, start, segment.end);
         let previous_ballot = source.log.get_ballot(start);
-        let unstable_count = segment.commit_length.saturating_sub(source.stable_length);
         if let Some(handle) = self.handle.filter(|_| is_steady && self.has_prefix && previous_ballot == source.ballot)
-            && host.send_short_append(&self.member, &ShortAppend { handle, segment: &segment, unstable_count })
+            && host.send_short_append(&self.member, &ShortAppend { handle, segment: &segment })
         {
             return;
         }
-        Message::Append { ballot: source.ballot, previous_ballot, segment, unstable_count }.send(&self.member, host);
+        Message::Append { ballot: source.ballot, previous_ballot, segment }.send(&self.member, host);
     }
 
     /// Returns whether `byte_count` may be sent now, and otherwise schedules a retry. A needed voter is not charged.

@@ -1,16 +1,22 @@
-//! Recovery after restarts: the nodes promise a new epoch on disk, and the players confirm the best log.
+//! Recovery after restarts: the nodes promise a new epoch on disk, and the best log continues.
 //!
-//! The room layer collects the players' reports. The recovery entry gives every node that promised its current boot id.
+//! Two voters or their verified successors suffice within the log's generation. Otherwise all nodes must promise an epoch
+//! of a later generation. `docs/internals/replication.md` numbers the conditions.
 
-use framelog_protocol::{Member, MemberId, NodeId};
+use framelog_protocol::MemberId;
 
-use super::candidate::{CandidateState, DeferralReason};
-use super::{Replica, RoleState};
-use crate::ballot::Position;
+use super::Replica;
+use super::candidate::DeferralReason;
+use crate::deadline::Deadline;
 use crate::quorum::{Answer, Quorum};
 use crate::segment::Control;
 use crate::status::Activity;
-use crate::{Ballot, Host, Log, RecoveryRule};
+use crate::{Ballot, Host, RecoveryRule};
+
+/// How long after a restart players can present receipts: a probe interval and four round trips of a slow link.
+const RECEIPT_WAIT_US: u64 = 750_000;
+/// After an isolation, a recovery waits as long again for a notice that the room has moved, but at most this long.
+const MAX_REJOIN_DELAY_US: u64 = 3_000_000;
 
 /// A recovery entry in the log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -21,100 +27,55 @@ pub struct Recovery {
     pub rule: RecoveryRule,
 }
 
-/// What one player has received.
-///
-/// A player records the proposed epoch before it reports, and discards entries of lower epochs from then on. Otherwise
-/// a node that did not answer could still extend its history, and a later recovery could choose a lower epoch.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct WitnessReport {
-    pub length: u32,
-    /// The chain hash of the first `length` entries.
-    pub chain_hash: u64,
-    /// The highest epoch that the player has received entries of or been asked to witness, this request included.
-    pub highest_epoch: u64,
+/// Delays a recovery by all nodes, which two undetected old disks can mislead, until the evidence against it could arrive.
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct RecoveryDelay {
+    end: Option<Deadline>,
+    /// When that recovery first waited for [`Host::has_heard_of_cluster`].
+    isolation_start_us: Option<u64>,
 }
 
-impl WitnessReport {
-    /// Returns false while the report ends in flushed entries of `log` that are not in memory.
-    pub fn is_loaded(&self, log: &Log) -> bool {
-        self.length >= log.get_tail_start() || log.get_hash(self.length).is_some()
+impl RecoveryDelay {
+    pub fn after_restart(now_us: u64) -> Self {
+        Self { end: Some(Deadline::after(now_us, RECEIPT_WAIT_US)), isolation_start_us: None }
     }
-}
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum WitnessOutcome {
-    /// The recovery proceeds.
-    Accepted,
-    /// The log contains the witnesses' histories. A second request has them record an epoch above all that they know.
-    Continued,
-    /// A player has entries that this log lacks. The request stays open, and the room waits for the third node.
-    HistoryMissing,
-    /// A report ends before the tail, and that part of the log has been requested. Submit the reports again.
-    Loading,
-    /// The request is no longer current, or a player has seen a higher epoch. A new request may follow.
-    Superseded,
-}
-
-/// The last step of rule 2. With two damaged disks the best log can lack confirmed entries, and only players can tell.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct HistoryCheck {
-    /// One disk is known to be lost, so one more damaged disk suffices.
-    pub is_disk_lost: bool,
-}
-
-/// What a recovery from two nodes has asked of the witnesses.
-#[derive(Clone, Debug, Hash)]
-pub(super) struct WitnessRequest {
-    ballot: Ballot,
-    /// Whether the recovery completes in `ballot`. The request before that one reads the witnesses' highest epochs.
-    is_final: bool,
-    /// The other members that had promised before the request. The reports hold only for these boots: a later one may
-    /// have forgotten an epoch in which a witness received more entries.
-    voter_ids: Vec<MemberId>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub(super) enum RecoveryPhase {
-    CollectingPromises,
-    /// Two nodes have promised the epoch. The third node or the witnesses complete the recovery.
-    AwaitingWitnesses,
-    /// The witnesses have confirmed the log, and the same nodes now promise the epoch that the witnesses recorded.
-    Witnessed,
-    /// All three nodes have promised the epoch. The players have the opportunity to report entries that the log lacks.
-    CheckingHistory(HistoryCheck),
-    HistoryChecked,
-    Complete(RecoveryRule),
-}
-
-impl RecoveryPhase {
-    /// Returns the next phase, given the `quorum` that has promised and whether the third node has had time to answer.
-    fn get_next(self, quorum: Option<Quorum>, is_deferral_over: bool) -> Self {
-        let Some(Quorum { rule, is_disk_lost, .. }) = quorum else { return Self::CollectingPromises };
-        match (rule, self) {
-            (RecoveryRule::Majority, _) | (_, Self::Witnessed) | (RecoveryRule::AllNodes, Self::HistoryChecked) => {
-                Self::Complete(rule)
-            }
-            (RecoveryRule::AllNodes, _) => Self::CheckingHistory(HistoryCheck { is_disk_lost }),
-            (RecoveryRule::Witnesses, _) if is_deferral_over => Self::AwaitingWitnesses,
-            (RecoveryRule::Witnesses, _) => Self::CollectingPromises,
+    /// Returns when the delay ends, which is never while the node is isolated, or `None` if it is over.
+    pub fn poll_end(&mut self, now_us: u64, host: &impl Host) -> Option<Deadline> {
+        if !host.has_heard_of_cluster() {
+            let isolation_us = now_us - *self.isolation_start_us.get_or_insert(now_us);
+            self.end = self.end.max(Some(Deadline::after(now_us, isolation_us.min(MAX_REJOIN_DELAY_US))));
+            return Some(Deadline::NEVER);
         }
+        self.end.take_if(|end| end.is_due(now_us));
+        self.end
     }
 }
 
 impl Replica {
+    /// Returns whether `ballot` is in the generation of the log's last entry. Successors count only there, and a recovery
+    /// by all nodes needs a later one (condition 3). Its promises thus refuse a node that returns to an earlier disk and
+    /// to that disk's marker.
+    pub(super) fn is_log_generation(&self, ballot: Ballot) -> bool {
+        ballot.get_generation() == self.log.get_last_position().ballot.get_generation()
+    }
+
     /// Returns whether some node has a leader or a better log, either of which rules out a recovery by this replica.
-    fn is_recovery_vetoed(&self) -> bool {
+    pub(super) fn is_recovery_vetoed(&self) -> bool {
         let position = self.log.get_last_position();
         self.get_answers().iter().any(|answer| answer.status.has_leader(position) || answer.status.position > position)
     }
 
+    /// A promise that is not yet durable is not yet sent, so its candidate has had no chance to win.
     pub(super) fn can_start_recovery(&self, now_us: u64, host: &impl Host) -> bool {
-        !self.is_recovery_vetoed() && !self.has_promised_better_log(now_us, self.log.get_last_position(), host)
+        self.storage.is_promise_durable()
+            && !self.is_recovery_vetoed()
+            && !self.has_promised_better_log(now_us, self.log.get_last_position(), host)
     }
 
-    pub(super) fn find_recovery_deferral(&self, rule: RecoveryRule, host: &impl Host) -> Option<DeferralReason> {
+    pub(super) fn find_recovery_deferral(&self, quorum: Quorum, host: &impl Host) -> Option<DeferralReason> {
         let (local_id, highest_ballot) = (host.get_local().id, self.get_highest_ballot());
-        let has_promised_other = rule != RecoveryRule::Majority
+        let has_promised_other = quorum != Quorum::Voters
             && self.state.ballot == highest_ballot
             && highest_ballot.epoch > self.log.get_last_position().ballot.epoch
             && self.voted_for.is_some_and(|candidate_id| candidate_id != local_id && !host.is_suspected(candidate_id));
@@ -122,206 +83,54 @@ impl Replica {
         let is_superseded_learner = self.get_members().all(|member| member.id.node_id != local_id.node_id)
             && highest_ballot > self.state.ballot
             && highest_ballot.is_recovery();
-        // Nor does a node hear a rival behind a broken link. It only sees its supporter promise a higher epoch.
-        let is_higher_promise =
-            |answer: &Answer| answer.status.ballot > self.state.ballot && answer.status.ballot.is_recovery();
-        let has_lost_supporter = rule == RecoveryRule::Witnesses
-            && self.voted_for == Some(local_id)
-            && self.state.ballot.epoch > self.log.get_last_position().ballot.epoch
-            && self.get_answers().iter().any(is_higher_promise);
-        if has_promised_other || is_superseded_learner || has_lost_supporter {
+        if is_superseded_learner || (has_promised_other && quorum == Quorum::AllNodes) {
             return Some(DeferralReason::OtherRecoveryRunning);
         }
-        (rule == RecoveryRule::Witnesses || self.has_better_rival(&[Activity::Electable, Activity::Waiting], host))
-            .then_some(DeferralReason::BetterCampaignPossible)
+        // An election needs no disk write.
+        let mut activities =
+            self.get_answers().iter().map(|answer| answer.status.activity).chain([self.get_activity(host)]);
+        let is_election_possible =
+            quorum == Quorum::Successors && activities.any(|activity| activity == Activity::Electable);
+        (has_promised_other
+            || is_election_possible
+            || self.has_better_rival(&[Activity::Electable, Activity::Waiting], host))
+        .then_some(DeferralReason::BetterCampaignPossible)
     }
 
-    /// A node that restarted after its promise cannot repeat it. With that node a new epoch may need no witnesses.
+    /// Returns whether `quorum` may complete the running recovery.
+    fn is_quorum_allowed(&self, quorum: Quorum) -> bool {
+        quorum != Quorum::AllNodes || !self.is_log_generation(self.state.ballot)
+    }
+
+    /// Returns whether the running recovery should continue. It outlasts the suspicion of its nodes, because one behind a
+    /// lossy link would not complete a new attempt either.
     pub(super) fn can_finish_recovery(&self, host: &impl Host) -> bool {
-        self.find_reachable_rule(host).is_some_and(|rule| Some(rule) == self.find_supported_rule(host))
+        self.find_quorum(host, |answer| self.may_vote(answer)).is_some_and(|quorum| self.is_quorum_allowed(quorum))
     }
 
-    pub(super) fn advance_recovery(&mut self, now_us: u64, phase: RecoveryPhase, host: &mut impl Host) {
+    /// Returns whether a member's node has answered too late for the running recovery, whose other nodes may never promise.
+    pub(super) fn has_late_member(&self) -> bool {
+        let is_member = |answer: &Answer| self.get_members().any(|voter| voter.id.node_id == answer.member.id.node_id);
+        self.get_answers().iter().any(|answer| answer.is_late && is_member(answer))
+    }
+
+    pub(super) fn advance_recovery(&mut self, now_us: u64, host: &mut impl Host) {
         if self.is_recovery_vetoed() {
             return self.back_off(now_us, host);
         }
-        let quorum = self.count_votes(host);
-        if phase == RecoveryPhase::Witnessed {
-            if !self.is_request_supported(|_| true) {
-                return self.back_off(now_us, host);
-            }
-            if quorum.is_none() || !self.is_request_supported(|answer| answer.has_voted) {
-                return;
-            }
-        }
-        let phase = phase.get_next(quorum, self.get_candidate().is_deferral_over());
-        if phase == RecoveryPhase::AwaitingWitnesses && !self.is_request_supported(|answer| answer.has_voted) {
-            self.renew_witness_request(host);
-        }
-        let RecoveryPhase::Complete(rule) = phase else { return self.set_recovery_phase(phase) };
-        let voters: Vec<Member> = self.get_supporters().copied().chain([*host.get_local()]).collect();
-        let find_member = |node_id: NodeId| voters.iter().find(|voter| voter.id.node_id == node_id).copied();
-        // The quorum may be of the incoming half alone.
-        let move_target = self.find_stable_move_target().filter(|_| rule == RecoveryRule::Majority);
-        let configuration =
-            move_target.as_ref().or(self.log.get_configuration()).map(|old| old.with_identities(find_member));
-        self.win_campaign(
-            now_us,
-            Control { recovery_rule: Some(rule), ..Control::new(self.state.ballot, configuration) },
-            host,
-        );
-    }
-
-    /// Iterates over the other members that have voted in this replica's campaign.
-    pub fn get_supporters(&self) -> impl Iterator<Item = &Member> {
-        self.get_answers().iter().filter(|answer| answer.has_voted).map(|answer| &answer.member)
-    }
-
-    /// Returns whether every node that has answered has kept its log, and one of them has all that is committed here.
-    pub fn are_peer_logs_intact(&self) -> bool {
-        let (answers, commit_position) = (self.get_answers(), self.log.get_position(self.commit_length));
-        answers.iter().all(|answer| self.has_kept_log(answer.member.id))
-            && answers.iter().all(|answer| answer.status.position.length > 0)
-            && answers.iter().any(|answer| answer.status.position >= commit_position)
-    }
-
-    fn find_witness_request(&self) -> Option<&WitnessRequest> {
-        if let RoleState::Candidate(candidate) = &self.role { candidate.witness_request.as_ref() } else { None }
-    }
-
-    /// Returns whether there is a request for witnesses, each of whose voters has an answer that satisfies `predicate`.
-    fn is_request_supported(&self, predicate: impl Fn(&Answer) -> bool) -> bool {
-        let has_answer =
-            |id: &MemberId| self.get_answers().iter().any(|answer| answer.member.id == *id && predicate(answer));
-        self.find_witness_request().is_some_and(|request| request.voter_ids.iter().all(has_answer))
-    }
-
-    fn renew_witness_request(&mut self, host: &mut impl Host) {
-        let epoch = self.requested_epoch.max(self.state.ballot.epoch);
-        let ballot = Ballot { epoch, term: 0 }.get_next_epoch(host.get_random());
-        let voter_ids = self.get_supporters().map(|voter| voter.id).collect();
-        self.set_witness_request(ballot.map(|ballot| WitnessRequest { ballot, is_final: false, voter_ids }));
-    }
-
-    fn set_witness_request(&mut self, request: Option<WitnessRequest>) {
-        self.requested_epoch = request.as_ref().map_or(self.requested_epoch, |request| request.ballot.epoch);
-        self.get_candidate().witness_request = request;
-    }
-
-    fn get_recovery_phase(&self) -> Option<RecoveryPhase> {
-        let RoleState::Candidate(candidate) = &self.role else { return None };
-        if let CandidateState::Recovering(phase) = candidate.state { Some(phase) } else { None }
-    }
-
-    fn set_recovery_phase(&mut self, phase: RecoveryPhase) {
-        self.get_candidate().state = CandidateState::Recovering(phase);
-    }
-
-    /// Notes that a client has connected. If entry 0 has no logical time for a member that knows nothing of the room, that
-    /// member is then assumed to have missed the creation, and not to have deleted its tombstone.
-    pub fn note_client_contact(&mut self) {
-        self.has_client_contact = true;
-    }
-
-    pub fn has_client_contact(&self) -> bool {
-        self.has_client_contact
-    }
-
-    /// Returns the proposed epoch while a recovery of this replica's log asks for witnesses. It needs them all, unless
-    /// [`Self::get_history_check`] returns a value.
-    ///
-    /// The witnesses are all seats that have not left or expired within the commit length, each on every session that
-    /// may hold it. Two nodes have already promised an epoch, so no earlier one can resume.
-    pub fn get_witness_request(&self) -> Option<u64> {
-        match self.get_recovery_phase()? {
-            RecoveryPhase::AwaitingWitnesses => self.find_witness_request().map(|request| request.ballot.epoch),
-            RecoveryPhase::CheckingHistory(_) => Some(self.state.ballot.epoch),
-            _ => None,
-        }
-    }
-
-    /// Returns a value while a recovery by all nodes waits for [`Self::finish_history_check`].
-    pub fn get_history_check(&self) -> Option<HistoryCheck> {
-        if let RecoveryPhase::CheckingHistory(check) = self.get_recovery_phase()? { Some(check) } else { None }
-    }
-
-    /// Completes the recovery, or if players have entries that the log lacks, durably rules out this log and all worse
-    /// ones. The room then stays paused unless a better log appears.
-    pub fn finish_history_check(&mut self, now_us: u64, is_log_complete: bool, host: &mut impl Host) {
-        if self.get_history_check().is_none() {
-            return;
-        }
-        if is_log_complete {
-            self.set_recovery_phase(RecoveryPhase::HistoryChecked);
-        } else {
-            self.back_off(now_us, host);
-            self.state.floor = Position { length: self.log.get_length() + 1, ..self.log.get_last_position() };
-            self.write_state(host);
-        }
-        self.advance(now_us, host);
-    }
-
-    /// Requests the flushed entries at which `reports` end. Returns whether all of them can be judged already.
-    pub fn load_reported_entries<'a>(
-        &self,
-        reports: impl IntoIterator<Item = &'a WitnessReport>,
-        host: &mut impl Host,
-    ) -> bool {
-        let pending_reports = reports.into_iter().filter(|report| !report.is_loaded(&self.log));
-        pending_reports.map(|report| host.request_entries(report.length)).count() == 0
-    }
-
-    /// Answers the request for `epoch` with the reports of all its witnesses.
-    pub fn submit_witness_reports(
-        &mut self,
-        now_us: u64,
-        epoch: u64,
-        reports: &[WitnessReport],
-        host: &mut impl Host,
-    ) -> WitnessOutcome {
-        if self.get_recovery_phase() != Some(RecoveryPhase::AwaitingWitnesses)
-            || self.get_witness_request() != Some(epoch)
-        {
-            return WitnessOutcome::Superseded;
-        }
-        if !self.load_reported_entries(reports, host) {
-            return WitnessOutcome::Loading;
-        }
-        if reports.iter().any(|report| self.log.get_hash(report.length) != Some(report.chain_hash)) {
-            return WitnessOutcome::HistoryMissing;
-        }
-        let highest_epoch = reports.iter().map(|report| report.highest_epoch).fold(epoch, u64::max);
-        if let Some(request) = self.get_candidate().witness_request.take_if(|request| !request.is_final) {
-            let ballot = Ballot { epoch: highest_epoch, term: 0 }.get_next_witnessed_epoch(host.get_random());
-            self.set_witness_request(ballot.map(|ballot| WitnessRequest { ballot, is_final: true, ..request }));
-            return WitnessOutcome::Continued;
-        }
-        if highest_epoch > epoch {
-            self.highest_reported_ballot = self.highest_reported_ballot.max(Ballot { epoch: highest_epoch, term: 0 });
-            self.back_off(now_us, host);
-            return WitnessOutcome::Superseded;
-        }
-        self.get_candidate().restart_rounds(now_us);
-        self.start_campaign(Ballot { epoch, term: 0 }, false, host);
-        self.set_recovery_phase(RecoveryPhase::Witnessed);
-        self.advance(now_us, host);
-        WitnessOutcome::Accepted
-    }
-
-    /// Makes a leader start an epoch above `epoch`, which a witness has promised to a recovery that failed. Returns
-    /// whether it does: not within 250 ms of taking over, which bounds the pauses that a player can cause.
-    ///
-    /// Former members that missed their removal ask for witnesses although the room goes on without them.
-    pub fn exceed_epoch(&mut self, now_us: u64, epoch: u64, host: &mut impl Host) -> bool {
-        let is_allowed = epoch > self.state.ballot.epoch
-            && self.is_current_leader()
-            && matches!(&self.role, RoleState::Leader(leader) if leader.administration.epoch_change.is_due(now_us));
-        let Some(ballot) = is_allowed.then(|| Ballot { epoch, term: 0 }.get_next_epoch(host.get_random())).flatten()
-        else {
-            return false;
+        let Some(quorum) = self.count_votes(host).filter(|quorum| self.is_quorum_allowed(*quorum)) else { return };
+        let own_answer = self.create_own_answer(host);
+        let supporters = || self.get_answers().iter().filter(|answer| answer.has_voted && !answer.is_late);
+        // A majority admits no unverified boot (condition 2): its node could return to the voter's disk and marker.
+        let find_successor = |voter_id: MemberId| {
+            let answer =
+                supporters().chain([&own_answer]).find(|answer| answer.member.id.node_id == voter_id.node_id)?;
+            (quorum == Quorum::AllNodes || answer.is_voter_or_successor(voter_id)).then_some(answer.member)
         };
-        self.take_over(now_us, ballot, host);
-        true
+        let configuration = self.get_deciding_configuration().map(|voters| voters.with_identities(find_successor));
+        let rule = if quorum == Quorum::AllNodes { RecoveryRule::AllNodes } else { RecoveryRule::Majority };
+        let control = Control { recovery_rule: Some(rule), ..Control::new(self.state.ballot, configuration) };
+        self.win_campaign(now_us, control, host);
     }
 
     /// Returns the newest recovery entry, committed or not.

@@ -43,7 +43,7 @@ impl Replica {
         let position = self.log.get_last_position();
         if status.activity == Activity::Ended && status.position.ballot.epoch >= position.ballot.epoch {
             self.state.floor = self.state.floor.max(status.position);
-            self.role = RoleState::Removed { is_ended: true };
+            self.set_role(RoleState::Removed { is_ended: true });
             return true;
         }
         status.committed_nodes.as_ref().is_some_and(|nodes| self.apply_removal(sender_id, nodes, host))
@@ -66,14 +66,15 @@ impl Replica {
             }
             RoleState::Removed { .. } => true,
         };
-        let mut configurations = self.log.get_configurations(position.length);
-        let is_added_again =
-            configurations.any(|(position, voters)| position > removal.position && voters.contains_node(node_id));
+        let is_added_again = self
+            .log
+            .get_configurations(position.length)
+            .any(|(position, voters)| position > removal.position && voters.contains_node(node_id));
         if !is_current || is_added_again {
             return false;
         }
         self.state.record_removal(removal);
-        self.role = RoleState::Removed { is_ended: false };
+        self.set_role(RoleState::Removed { is_ended: false });
         true
     }
 }

@@ -4,8 +4,8 @@ use arrayvec::ArrayVec;
 
 use super::{Replica, RoleState};
 use crate::message::Message;
-use crate::record::{RecordType, write_checkpoint, write_entries, write_state};
-use crate::{Ballot, Host, MAX_NOTE_COUNT, Tombstone};
+use crate::record::{RecordType, write_checkpoint, write_commit_length, write_entries, write_state};
+use crate::{Ballot, Host, MAX_NOTES_BYTES, Tombstone};
 
 #[derive(Clone, Copy, Debug, Hash)]
 #[repr(C, packed(4))]
@@ -66,7 +66,7 @@ impl Storage {
         self.pending_writes.push(write);
     }
 
-    fn truncate(&mut self, length: u32) {
+    pub fn truncate(&mut self, length: u32) {
         self.durable_length = self.durable_length.min(length);
         for write in &mut self.pending_writes {
             write.length = length.min(write.length);
@@ -133,13 +133,13 @@ impl Replica {
             byte_count += segment.bytes.len();
             cursor.written_length = segment.end;
         }
-        self.write_stable_length(host);
+        self.write_commit_length(host);
         Some(cursor.first_sequence)
     }
 
     /// Discards the log and writes a tombstone. The room's earlier batches are needed until that record is durable.
     ///
-    /// Pass `is_ended` only if the entry that ends the room is stable: the other replicas retire on hearing it.
+    /// Pass `is_ended` only if the entry that ends the room is committed: the other replicas retire on hearing it.
     /// Without it, retiring is safe at any time, and costs the room this copy of its log.
     pub fn retire(mut self, is_ended: bool, host: &mut impl Host) -> Tombstone {
         let is_ended = is_ended || matches!(self.role, RoleState::Removed { is_ended: true });
@@ -157,30 +157,24 @@ impl Replica {
         tombstone
     }
 
-    /// Keeps `value` in this node's WAL, for the room layer. A note is not replicated, and so needs no leader. `index` is
-    /// below [`MAX_NOTE_COUNT`].
-    pub fn set_note(&mut self, index: usize, value: u32, host: &mut impl Host) {
-        self.set_notes(index, [value], host);
+    /// Has the commit length survive a restart. Otherwise only the next entry's record has it.
+    pub fn write_commit_length(&self, host: &mut impl Host) {
+        write_commit_length(self.log.get_position(self.commit_length), host);
     }
 
-    /// Sets consecutive notes with one WAL record.
-    pub fn set_notes(&mut self, first_index: usize, values: impl IntoIterator<Item = u32>, host: &mut impl Host) {
-        let mut has_changed = false;
-        for (index, value) in (first_index..).zip(values) {
-            assert!(index < MAX_NOTE_COUNT, "note index {index} is not below {MAX_NOTE_COUNT}");
-            if self.get_note(index) != value && !self.is_removed() {
-                self.notes.resize(self.notes.len().max(index + 1), 0);
-                (self.notes[index], has_changed) = (value, true);
-            }
-        }
-        if has_changed {
+    /// Keeps `notes`, at most [`MAX_NOTES_BYTES`], in this node's WAL for the room layer. They are not replicated, and so
+    /// need no leader. Only a change is written.
+    pub fn set_encoded_notes(&mut self, notes: &[u8], host: &mut impl Host) {
+        assert!(notes.len() <= MAX_NOTES_BYTES, "notes of {} bytes exceed {MAX_NOTES_BYTES}", notes.len());
+        if self.notes != notes && !self.is_removed() {
+            notes.clone_into(&mut self.notes);
             self.write_state(host);
         }
     }
 
-    /// Returns the value of the latest [`Self::set_note`] for `index` that this node's disk has kept, or 0.
-    pub fn get_note(&self, index: usize) -> u32 {
-        self.notes.get(index).copied().unwrap_or(0)
+    /// Returns the latest notes that this node's disk has kept. They are empty at first.
+    pub fn get_notes(&self) -> &[u8] {
+        &self.notes
     }
 
     pub(super) fn write_state(&self, host: &mut impl Host) -> u64 {
@@ -201,6 +195,7 @@ impl Replica {
 
     /// Moves to a higher `ballot`. A new epoch is a promise that must survive a restart.
     pub(super) fn raise_ballot(&mut self, ballot: Ballot, host: &mut impl Host) {
+        debug_assert!(ballot > self.state.ballot, "{ballot:?} does not exceed {:?}", self.state.ballot);
         let is_new_epoch = ballot.epoch > self.state.ballot.epoch;
         self.state.ballot = ballot;
         self.voted_for = None;
@@ -217,12 +212,5 @@ impl Replica {
             self.storage.add_write(PendingWrite { sequence: write_entries(&segment, host), length: segment.end });
             start = segment.end;
         }
-    }
-
-    pub(super) fn handle_truncation(&mut self, length: u32) {
-        self.storage.truncate(length);
-        self.commit_length = self.commit_length.min(length);
-        self.stable_length = self.stable_length.min(length);
-        self.truncated_length = Some(self.truncated_length.map_or(length, |earlier| earlier.min(length)));
     }
 }

@@ -1,6 +1,6 @@
 //! The voter's side of elections and recoveries. A vote for term 0 is the promise of an epoch, and waits for the disk.
 
-use framelog_protocol::{Member, MemberId};
+use framelog_protocol::Member;
 
 use super::candidate::{Candidate, CandidateState};
 use super::{Replica, RoleState};
@@ -15,8 +15,8 @@ pub(super) struct GrantedVote {
     pub position: Position,
     /// Until then the promise to a live candidate keeps this replica from supporting a worse log. Checked on demand.
     promise_timeout: Deadline,
-    /// The candidate, until it has been told.
-    recipient: Option<Member>,
+    pub candidate: Member,
+    is_sent: bool,
 }
 
 impl Replica {
@@ -36,8 +36,7 @@ impl Replica {
         let is_preferred = !ballot.is_recovery() || !self.has_promised_better_log(now_us, position, host);
         if ballot > self.state.ballot
             && position >= self.get_effective_position()
-            && (ballot.is_recovery()
-                || self.find_missing_prefix().is_none_or(|prefix| position.length >= prefix.length))
+            && self.find_missing_prefix().is_none_or(|prefix| position.length >= prefix.length)
             && (is_transfer || (!has_other_leader && is_preferred))
         {
             self.raise_ballot(ballot, host);
@@ -46,37 +45,28 @@ impl Replica {
             let is_bypassed = !ballot.is_recovery() && self.should_bypass_member(sender.id, host);
             let wait_us = if is_bypassed { 0 } else { timeouts.get_campaign_timeout_us() };
             let mut candidate = Candidate::new(CandidateState::Yielding, now_us + wait_us);
-            let promise_timeout = Deadline::after(now_us, timeouts.get_witness_timeout_us());
-            candidate.vote = Some(GrantedVote { position, promise_timeout, recipient: Some(*sender) });
-            self.role = RoleState::Candidate(candidate);
+            let promise_timeout = Deadline::after(now_us, timeouts.get_promise_timeout_us());
+            candidate.vote = Some(GrantedVote { position, promise_timeout, candidate: *sender, is_sent: false });
+            self.set_role(RoleState::Candidate(candidate));
         } else {
             self.send_status(sender, host);
         }
     }
 
-    /// Takes in that `coordinator_id` has every promise of `epoch`, and still waits for the players. Returns whether this
-    /// replica's latest promise is that one, in which case its witness timeout starts again.
-    pub fn extend_promise(&mut self, now_us: u64, coordinator_id: MemberId, epoch: u64, host: &impl Host) -> bool {
-        let timeout_us = Timeouts::measure(self.get_contacts().map(|member| member.id), host).get_witness_timeout_us();
-        let is_promised = (self.voted_for, self.state.ballot) == (Some(coordinator_id), Ballot { epoch, term: 0 });
-        let RoleState::Candidate(candidate) = &mut self.role else { return false };
-        let Some(vote) = candidate.vote.as_mut().filter(|_| is_promised) else { return false };
-        vote.promise_timeout = Deadline::after(now_us, timeout_us);
-        candidate.restart_deferral();
-        true
-    }
-
     pub(super) fn send_durable_vote(&mut self, host: &mut impl Host) {
-        if self.storage.is_promise_durable() {
-            let recipient = self.get_candidate().vote.as_mut().and_then(|vote| vote.recipient.take());
-            recipient.inspect(|recipient| self.send_status(recipient, host));
+        if self.storage.is_promise_durable()
+            && let Some(vote) = self.get_candidate().vote.as_mut().filter(|vote| !vote.is_sent)
+        {
+            vote.is_sent = true;
+            let candidate = vote.candidate;
+            self.send_status(&candidate, host);
         }
     }
 
     /// Returns whether this replica has recently promised an epoch to a live candidate whose log exceeds `position`.
     ///
     /// Candidates with different configurations may not hear each other. They would otherwise take the promises from each
-    /// other faster than the players answer.
+    /// other faster than a slow node answers.
     pub(super) fn has_promised_better_log(&self, now_us: u64, position: Position, host: &impl Host) -> bool {
         let RoleState::Candidate(candidate) = &self.role else { return false };
         candidate.vote.as_ref().is_some_and(|vote| vote.position > position && !vote.promise_timeout.is_due(now_us))

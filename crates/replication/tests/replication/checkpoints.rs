@@ -1,6 +1,6 @@
 //! Logs whose old entries have left memory.
 
-use framelog_replication::{MAX_PAYLOAD_BYTES, WitnessOutcome};
+use framelog_replication::MAX_PAYLOAD_BYTES;
 
 use crate::simulation::Simulation;
 
@@ -11,9 +11,8 @@ fn grow_and_flush(simulation: &mut Simulation, entry_count: usize, node_indices:
         simulation.run_for(1);
     }
     simulation.play_frames(5);
+    simulation.run_for(100);
     for &index in node_indices {
-        let stable_length = simulation.get_replica(0).get_stable_length().max(simulation.world.checker.player.length);
-        simulation.world.call(index, |replica, _, _| replica.mark_stable(stable_length));
         simulation.world.flush(index);
         let log = simulation.get_replica(index).get_log();
         assert!(log.get_length() - log.get_tail_start() < 48);
@@ -45,9 +44,9 @@ fn the_replacement_of_a_dead_voter_votes_with_the_checkpoint_and_the_tail() {
     assert!(!simulation.get_replica(0).is_prefix_replicated());
 
     simulation.isolate(0);
-    let length = simulation.world.checker.player.length;
+    let length = simulation.world.checker.get_commit_length();
     simulation.play_frames(15);
-    assert!(simulation.world.checker.player.length > length + 5);
+    assert!(simulation.world.checker.get_commit_length() > length + 5);
 }
 
 #[test]
@@ -119,32 +118,14 @@ fn a_snapshot_has_only_the_checkpoint_and_the_tail() {
 }
 
 #[test]
-fn a_report_from_before_the_tail_is_judged_only_once_that_part_is_loaded() {
+fn a_prefix_that_two_old_disks_lack_is_restored_from_the_third() {
     let mut simulation = Simulation::start(3);
-    simulation.is_player_connected = false;
-    grow_and_flush(&mut simulation, 100, &[0, 1, 2]);
-    simulation.fetch_interval_ms = u64::MAX;
-    simulation.isolate(2);
-    (0..2).for_each(|index| simulation.cut_power(index));
-    simulation.wait_until(|simulation| simulation.get_replica(0).get_witness_request().is_some());
-    assert_eq!(simulation.world.testify(0), Some(WitnessOutcome::Loading));
-    simulation.world.fetch_run(0);
-    simulation.world.load_requested_entries(0);
-    simulation.world.assert_testimony_accepted(0);
-}
-
-#[test]
-fn a_prefix_that_two_old_disks_have_dropped_is_discarded() {
-    let mut simulation = Simulation::start(3);
-    simulation.world.checker.has_two_old_disks = true;
     let record_counts = [0, 1].map(|index| simulation.get_record_count(index));
     simulation.is_player_connected = false;
     grow_and_flush(&mut simulation, 100, &[2]);
     simulation.is_paused[2] = true;
     (0..2).for_each(|index| simulation.restart(index, record_counts[index]));
-    simulation.is_player_connected = true;
-    simulation.play_frames(40);
+    simulation.assert_paused(&[0, 1]);
     simulation.is_paused[2] = false;
-    simulation.wait_until_settled();
-    assert_eq!(simulation.get_replica(2).get_log().get_tail_start(), 0);
+    assert_eq!(simulation.wait_until_settled(), 2);
 }

@@ -37,7 +37,8 @@ fn assert_settles(max_ballot_count: u32, max_duration_ms: u64, inject_fault: imp
         let duration_ms = simulation.wait_until(|simulation| simulation.world.find_settled_leader().is_some());
         simulation.run_for(2500);
         let Ballot { epoch, term } = simulation.get_replica(0).get_ballot();
-        let ballot_count = if epoch == 0 { term - 1 } else { (epoch >> 32) as u32 + term };
+        let ballot_count =
+            if epoch == 0 { term - 1 } else { (if epoch >> 32 == 0 { epoch >> 8 } else { epoch >> 32 }) as u32 + term };
         highest = (highest.0.max(ballot_count), highest.1.max(duration_ms));
     }
     println!("at most {} ballots and {} ms", highest.0, highest.1);
@@ -68,9 +69,21 @@ fn a_leader_that_returns_during_the_election_causes_few_ballots() {
 #[test]
 fn a_recovery_by_all_nodes_takes_few_epochs() {
     assert_settles(4, 5000, |simulation, random| {
-        (simulation.history_check_duration_ms, simulation.is_player_connected) = (1500, false);
+        // The recovery thus ends after the last restart, and no election follows it.
+        simulation.set_cluster_heard(false);
         for index in 0..3 {
             simulation.cut_power(index);
+            simulation.run_for(random.random_range(0..300));
+        }
+        simulation.set_cluster_heard(true);
+    });
+}
+
+#[test]
+fn a_recovery_by_successors_takes_few_epochs() {
+    assert_settles(4, 5000, |simulation, random| {
+        for index in 0..3 {
+            simulation.kill(index);
             simulation.run_for(random.random_range(0..300));
         }
     });

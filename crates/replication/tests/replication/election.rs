@@ -135,9 +135,13 @@ fn every_send_only_and_receive_only_partition_resumes_within_150_ms() {
             simulation.is_link_down[sender][recipient] = true;
         }
         simulation.play_frames(9);
-        let length = simulation.world.checker.player.length;
+        let length = simulation.world.checker.get_commit_length();
         simulation.play_frames(100);
-        assert_eq!(simulation.world.checker.player.length, length + 100, "node {index}, outbound {is_outbound_down}");
+        assert_eq!(
+            simulation.world.checker.get_commit_length(),
+            length + 100,
+            "node {index}, outbound {is_outbound_down}"
+        );
         let highest_term = (0..3).map(|index| simulation.get_replica(index).get_ballot().term).max();
         assert_eq!(highest_term, Some(if index == 0 { 2 } else { 1 }));
     }

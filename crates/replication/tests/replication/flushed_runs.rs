@@ -44,7 +44,7 @@ impl World {
         });
     }
 
-    /// Answers the node's latest request for entries. The run is evicted after one step, unless witnesses need it.
+    /// Answers the node's latest request for entries. The run is evicted after one step.
     pub fn load_requested_entries(&mut self, index: usize) {
         let Some(entry_index) = self.get_node(index).host.requested_index else { return };
         self.update_node(index, |node| node.host.requested_index = None);
@@ -53,7 +53,7 @@ impl World {
             let run = self.checker.flushed_runs.find_run(log, entry_index).clone();
             let start = run.get_start();
             self.call(index, |replica, _, _| replica.cache_run(run));
-            self.call(index, |replica, _, _| replica.is_leader().then(|| replica.evict_run(start)));
+            self.call(index, |replica, _, _| replica.evict_run(start));
         }
     }
 

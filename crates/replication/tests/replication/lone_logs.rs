@@ -1,7 +1,7 @@
 //! One node has the log, and the other two have nothing of the room.
 
 use framelog_protocol::BootId;
-use framelog_replication::{DeletionWatermark, Recoverability, Role};
+use framelog_replication::{DeletionWatermark, LossCause, Recoverability, Role};
 
 use crate::node::{CREATION_TIME, Slot};
 use crate::simulation::Simulation;
@@ -41,15 +41,16 @@ fn a_lone_log_needs_a_client_if_entry_0_has_no_time_for_the_node_that_deleted_to
     let mut simulation = leave_one_log(BootId::UNKNOWN);
     simulation.run_for(3000);
     assert_eq!(simulation.get_replica(0).get_recoverability(), Some(Recoverability::NeedsClient));
+    assert_eq!(simulation.world.find_loss().map(|loss| loss.cause), Some(LossCause::NeedsClient));
     simulation.is_player_connected = true;
     simulation.wait_until_settled();
 }
 
-/// Node 0 gets the same answers as in the previous test, but the deleted tombstone was this room's.
+/// Node 0 knows as much as in the previous test, but the deleted tombstone was this room's.
 #[test]
 fn an_undated_lone_log_does_not_revive_a_room_that_went_on_without_it() {
     let mut simulation = Simulation::new(3, 0);
-    simulation.world = World::with_boots(3, [1, 1, BootId::UNKNOWN.0]);
+    simulation.world = World::create_room(3, [1; 3], std::array::from_fn(|index| index == 2));
     simulation.isolate(2);
     simulation.play_frames(10);
     simulation.reconnect(2);
@@ -79,6 +80,7 @@ fn a_restarted_or_paused_node_does_not_revive_a_room_whose_tombstones_have_expir
         simulation.run_for(3000);
         assert_eq!([0, 1, 2].map(|index| simulation.get_role(index)), [Some(Role::Candidate), None, None]);
         assert_eq!(simulation.get_replica(0).get_recoverability(), Some(Recoverability::Unrecoverable));
+        assert_eq!(simulation.world.find_loss().map(|loss| loss.cause), Some(LossCause::PossiblyDeleted));
     }
 }
 

@@ -13,14 +13,17 @@ fn is_tombstone(simulation: &Simulation, index: usize) -> bool {
     matches!(simulation.world.get_node(index).slot, Slot::Tombstone(_))
 }
 
-/// Returns a room whose move from node 2 to node 3 is committed as joint, with node 2 and the player cut off.
+/// Returns a room whose move from node 2, which is cut off, to node 3 is committed as joint. Only node 0, which is now cut
+/// off too, knows that.
 fn start_move_without_outgoing_node() -> Simulation {
     let mut simulation = Simulation::start(4);
     simulation.is_player_connected = false;
     simulation.isolate(2);
+    simulation.run_for(100);
     assert!(simulation.world.replace_member(0, 2, 3));
-    simulation.play_frames(20);
-    assert_eq!(get_voters(&simulation, 0), [0, 1, 3, 2]);
+    simulation.wait_until(|simulation| get_voters(simulation, 0) == [0, 1, 3]);
+    simulation.isolate(0);
+    assert_eq!(get_voters(&simulation, 1), [0, 1, 3, 2]);
     simulation
 }
 
@@ -110,53 +113,38 @@ fn a_promoted_learner_that_has_not_heard_of_its_promotion_votes() {
 }
 
 #[test]
-fn a_move_that_an_outgoing_node_missed_stays_joint_until_a_player_has_it_even_across_a_transfer() {
+fn a_move_needs_neither_a_player_nor_the_outgoing_node() {
+    let mut simulation = Simulation::start(4);
+    simulation.is_player_connected = false;
+    simulation.isolate(2);
+    assert!(simulation.world.replace_member(0, 2, 3));
+    assert!(simulation.wait_until(|simulation| simulation.world.find_settled_leader().is_some()) < 100);
+    assert_eq!(get_voters(&simulation, 0), [0, 1, 3]);
+}
+
+#[test]
+fn the_incoming_half_does_not_decide_alone_while_the_commit_of_the_move_is_unknown() {
     let mut simulation = start_move_without_outgoing_node();
-    simulation.world.call(0, |replica, now_us, host| replica.transfer_leadership(now_us, None, host));
-    simulation.play_frames(20);
-    assert!(simulation.get_replica(1).is_leader());
-    assert_eq!(get_voters(&simulation, 1), [0, 1, 3, 2]);
-    assert_eq!(simulation.get_replica(1).get_commit_length(), simulation.get_replica(1).get_log().get_length());
-    simulation.is_player_connected = true;
+    simulation.assert_paused(&[1, 3]);
+    simulation.set_link_down(1, 2, false);
     simulation.wait_until(|simulation| get_voters(simulation, 1) == [0, 1, 3]);
 }
 
 #[test]
-fn a_new_leader_keeps_a_move_joint_if_it_cannot_know_that_its_predecessor_has_it() {
+fn the_incoming_half_completes_a_committed_move_alone() {
     let mut simulation = start_move_without_outgoing_node();
-    simulation.isolate(0);
-    (1..4).for_each(|index| simulation.set_link_down(2, index, false));
-    simulation.play_frames(20);
-    assert_eq!(get_voters(&simulation, 1), [0, 1, 3, 2]);
-    assert_eq!(simulation.get_replica(1).get_commit_length(), simulation.get_replica(1).get_log().get_length());
-    simulation.is_player_connected = true;
-    simulation.wait_until(|simulation| get_voters(simulation, 1) == [0, 1, 3]);
-}
-
-#[test]
-fn the_incoming_half_completes_a_committed_move_alone_once_a_player_has_it() {
-    for dead_index in [0, 1] {
-        let mut simulation = start_move_without_outgoing_node();
-        simulation.isolate(dead_index);
-        simulation.run_for(5000);
-        assert_eq!(simulation.world.get_leaders().count(), 0);
-        let length = simulation.get_replica(3).get_log().get_length();
-        simulation.is_player_connected = true;
-        simulation.wait_until(|simulation| simulation.get_replica(3).get_commit_length() > length);
-        assert_eq!(get_voters(&simulation, 3), [0, 1, 3]);
-        assert_eq!(simulation.get_replica(3).get_ballot().epoch, 0);
-    }
-}
-
-#[test]
-fn a_move_needs_no_player_once_all_outgoing_nodes_have_it() {
-    for record_count in [None, Some(0), Some(5)] {
-        let mut simulation = start_move_without_outgoing_node();
-        record_count.inspect(|record_count| simulation.restart(2, *record_count));
-        simulation.reconnect(2);
-        assert_eq!(simulation.wait_until_settled(), 0);
-        assert_eq!(get_voters(&simulation, 0), [0, 1, 3]);
-    }
+    // The leader's commit length survives, but its final configuration was never synced.
+    let record_count = simulation.get_record_count(0) - 1;
+    simulation.world.call(0, |replica, _, host| {
+        host.records.truncate(record_count);
+        replica.write_commit_length(host);
+    });
+    simulation.restart_with(0, |node| node.restart_process(record_count + 1));
+    assert_eq!(get_voters(&simulation, 0), [0, 1, 3, 2]);
+    simulation.isolate(1);
+    simulation.set_link_down(0, 3, false);
+    simulation.wait_for_commit();
+    assert_eq!(get_voters(&simulation, 3), [0, 1, 3]);
 }
 
 #[test]
@@ -165,12 +153,9 @@ fn a_committed_move_survives_two_empty_disks_in_its_outgoing_half() {
         let mut simulation = start_move_without_outgoing_node();
         let length = simulation.get_replica(0).get_commit_length();
         (1..3).for_each(|index| simulation.restart(index, 0));
-        if is_outgoing_node_back {
-            simulation.reconnect(2);
-        } else {
-            simulation.play_frames(20);
-            assert_eq!(simulation.get_replica(0).get_commit_length(), length, "two nodes need the witness");
-            simulation.is_player_connected = true;
+        simulation.is_link_down = Default::default();
+        if !is_outgoing_node_back {
+            simulation.isolate(2);
         }
         let leader = simulation.wait_until_settled();
         assert_eq!(get_voters(&simulation, leader), [0, 1, 3]);
@@ -184,10 +169,9 @@ fn a_joint_configuration_needs_a_majority_of_each_half() {
         let mut simulation = Simulation::start(4);
         simulation.is_player_connected = false;
         assert!(simulation.world.replace_member(0, 2, 3));
-        // Node 1 never gets the joint configuration, which therefore stays in force.
+        // Node 1 never gets the joint configuration, which therefore needs both nodes 2 and 3.
         simulation.isolate(1);
-        simulation.run_for(100);
-        assert_eq!(get_voters(&simulation, 0), [0, 1, 3, 2]);
+        simulation.wait_until(|simulation| get_voters(simulation, 0) == [0, 1, 3, 2]);
         let length = simulation.get_replica(0).get_commit_length();
         simulation.isolate(isolated);
         simulation.play_frames(2);

@@ -37,6 +37,23 @@ fn create_tagged_sender(outbox: &mut Outbox, tag: u8) -> impl FnMut(&Member, &[u
     move |recipient, bytes| outbox.push((recipient.id, [&[tag], bytes].concat().into()))
 }
 
+/// What a host's memory says about a WAL. The marker's sequence is the WAL's `synced_count`.
+#[derive(Clone, Copy, Debug, Default, Hash)]
+struct Marker {
+    /// 0 if the host has no marker for the WAL.
+    verified_boot_count: usize,
+    is_outdated: bool,
+}
+
+/// The WAL and the marker of a host that a node has left.
+#[derive(Clone, Debug, Hash)]
+struct FormerDisk {
+    records: Vec<Arc<[u8]>>,
+    deleted_count: usize,
+    disk_boots: (Vec<BootId>, Vec<usize>),
+    marker: Marker,
+}
+
 #[derive(Clone, Debug, Hash)]
 pub struct TestHost {
     pub local: Member,
@@ -47,6 +64,9 @@ pub struct TestHost {
     pub deleted_count: usize,
     /// The boots that have used the disk, each with the record count at its start.
     pub disk_boots: (Vec<BootId>, Vec<usize>),
+    marker: Marker,
+    former_disk: Option<Box<FormerDisk>>,
+    pub has_heard_of_cluster: bool,
     pub deletion_watermark: Option<DeletionWatermark>,
     pub is_silent: [bool; MAX_NODE_COUNT],
     /// The newest boot of each node that the failure detector has noticed.
@@ -62,8 +82,6 @@ pub struct TestHost {
     acknowledgements: AcknowledgementQueue,
     /// Without a seed, `get_random` returns a constant, which makes every backoff of a boot equally long.
     pub random_seed: Option<u64>,
-    /// Replaces the low 32 bits of that constant, which an epoch takes.
-    pub random_low_bits: Option<u32>,
 }
 
 impl TestHost {
@@ -74,6 +92,9 @@ impl TestHost {
             synced_count: 0,
             deleted_count: 0,
             disk_boots: (vec![local.id.boot_id], vec![0]),
+            marker: Marker { verified_boot_count: 1, is_outdated: false },
+            former_disk: None,
+            has_heard_of_cluster: true,
             deletion_watermark: None,
             is_silent: [false; MAX_NODE_COUNT],
             known_boots: [1; MAX_NODE_COUNT],
@@ -87,7 +108,6 @@ impl TestHost {
             batches: BatchSender::default(),
             acknowledgements: AcknowledgementQueue::default(),
             random_seed: None,
-            random_low_bits: None,
         }
     }
 
@@ -99,6 +119,17 @@ impl TestHost {
 
     pub fn has_unsynced_records(&self) -> bool {
         self.synced_count < self.records.len()
+    }
+
+    pub fn has_former_disk(&self) -> bool {
+        self.former_disk.is_some()
+    }
+
+    /// Keeps the synced records and the marker as the former disk, and returns the previous one.
+    fn save_disk(&mut self) -> Option<Box<FormerDisk>> {
+        let (records, disk_boots) = (self.records[..self.synced_count].to_vec(), self.disk_boots.clone());
+        let disk = FormerDisk { records, deleted_count: self.deleted_count, disk_boots, marker: self.marker };
+        self.former_disk.replace(Box::new(disk))
     }
 }
 
@@ -132,8 +163,24 @@ impl Host for TestHost {
         &boot_ids[boot_ids.len().saturating_sub(MAX_DISK_BOOT_COUNT)..]
     }
 
+    fn get_verified_boot_count(&self) -> usize {
+        self.marker.verified_boot_count.min(MAX_DISK_BOOT_COUNT)
+    }
+
+    fn is_disk_outdated(&self) -> bool {
+        self.marker.is_outdated
+    }
+
+    fn has_heard_of_cluster(&self) -> bool {
+        self.has_heard_of_cluster
+    }
+
     fn get_logical_time(&self, member: &Member) -> u64 {
-        if member.id.boot_id == BootId::UNKNOWN { 0 } else { CREATION_TIME }
+        if member.id.boot_id == BootId::UNKNOWN || self.is_silent[get_node_index(member.id)] {
+            0
+        } else {
+            CREATION_TIME
+        }
     }
 
     fn get_deletion_watermark(&self) -> Option<DeletionWatermark> {
@@ -173,9 +220,7 @@ impl Host for TestHost {
             *seed = SmallRng::seed_from_u64(*seed).random();
             return *seed;
         }
-        let constant =
-            u64::from(u32::MAX) - (self.local.id.boot_id.0 * 8 + get_node_index(self.local.id) as u64) * 1_000_003;
-        self.random_low_bits.map_or(constant, |bits| constant << 32 | u64::from(bits))
+        u64::from(u32::MAX) - (self.local.id.boot_id.0 * 8 + get_node_index(self.local.id) as u64) * 1_000_003
     }
 }
 
@@ -296,10 +341,37 @@ impl Node {
         };
     }
 
-    /// Restarts under a new boot id, with the disk as it was after `record_count` records. A disk that loses all of
-    /// its records is a new one.
+    /// Like [`Self::restart_process`], but the host has lost its marker, so nothing shows whether the disk is old.
     pub fn restart(&mut self, record_count: usize) {
+        self.host.marker = Marker::default();
+        self.restart_process(record_count);
+    }
+
+    /// Restarts on another host with a copy of the first `record_count` records. This host keeps its disk and marker.
+    pub fn relocate(&mut self, record_count: usize) {
+        self.host.save_disk();
+        self.restart(record_count);
+    }
+
+    /// Restarts on the host that the node has last left, whose marker verifies its old disk.
+    pub fn return_to_former_disk(&mut self) {
         let host = &mut self.host;
+        let FormerDisk { records, deleted_count, disk_boots, marker } =
+            *host.save_disk().expect("the node has relocated");
+        host.synced_count = records.len();
+        (host.records, host.deleted_count, host.disk_boots, host.marker) = (records, deleted_count, disk_boots, marker);
+        self.restart_process(self.host.synced_count);
+    }
+
+    /// Restarts under a new boot id, with the disk as it was after `record_count` records. A disk that loses all of
+    /// its records is a new one, which no marker lists.
+    pub fn restart_process(&mut self, record_count: usize) {
+        let host = &mut self.host;
+        if record_count < host.synced_count {
+            let is_outdated = host.marker.verified_boot_count > 0 && record_count > 0;
+            host.marker = Marker { verified_boot_count: 0, is_outdated };
+        }
+        host.marker.verified_boot_count += 1;
         host.local.id.boot_id.0 += 1;
         (host.handles, host.batches, host.acknowledgements) = Default::default();
         if record_count < host.synced_count {

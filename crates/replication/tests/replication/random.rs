@@ -11,7 +11,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
-use crate::node::{MAX_NODE_COUNT, Slot};
+use crate::node::{MAX_NODE_COUNT, Node, Slot};
 use crate::simulation::Simulation;
 
 macro_rules! define_events {
@@ -25,7 +25,7 @@ macro_rules! define_events {
 
 define_events! {
     Isolate, CutLink, CutOneWay, SwapIsolated, Heal, Pause, Restart, RestartAll, RestartWithFaultyDisk, SlowDisk,
-    Replace, AbortReplacement, Transfer, TogglePlayer, Snapshot
+    Replace, AbortReplacement, Transfer, TogglePlayer, Snapshot, Relocate, ReturnToFormerDisk
 }
 
 struct Schedule {
@@ -36,6 +36,8 @@ struct Schedule {
     snapshots: [Option<(usize, usize)>; MAX_NODE_COUNT],
     /// Separate, so that flushes do not change the draws of the other events.
     flush_random: SmallRng,
+    /// The probability that a restart keeps the marker.
+    marker_probability: f64,
     is_traced: bool,
 }
 
@@ -47,7 +49,9 @@ impl Schedule {
     fn restart(&mut self, index: usize, record_counts: Range<usize>) {
         let record_count = self.simulation.random.random_range(record_counts);
         self.snapshots[index] = None;
-        self.simulation.restart(index, record_count);
+        let keeps_marker = self.simulation.random.random_bool(self.marker_probability);
+        let restart_node = if keeps_marker { Node::restart_process } else { Node::restart };
+        self.simulation.restart_with(index, |node| restart_node(node, record_count));
     }
 
     fn restart_intact(&mut self, index: usize) {
@@ -85,6 +89,17 @@ impl Schedule {
                 let (recent, all) = (synced_count.saturating_sub(8)..synced_count + 1, 0..synced_count + 1);
                 let record_counts = [0..1, recent, all].choose(&mut simulation.random).cloned();
                 self.restart(index, record_counts.expect("there are three choices"));
+            }
+            Event::Relocate => {
+                self.snapshots[index] = None;
+                simulation.restart_with(index, |node| node.relocate(node.host.synced_count));
+            }
+            Event::ReturnToFormerDisk => {
+                let index = self.faulty_node.unwrap_or(index);
+                if simulation.world.get_node(index).host.has_former_disk() {
+                    (self.faulty_node, self.snapshots[index]) = (Some(index), None);
+                    simulation.restart_with(index, Node::return_to_former_disk);
+                }
             }
             Event::SlowDisk => simulation.sync_duration_ms[index] = 1 << simulation.random.random_range(0..9),
             Event::Replace => drop(simulation.world.replace_member(leader, index, other)),
@@ -133,6 +148,7 @@ impl Schedule {
         simulation.max_latency_ms = [1, 1, 3, 10, 60][random.random_range(0..5)];
         simulation.loss_probability = [0.0, 0.0, 0.05, 0.3][random.random_range(0..4)];
         simulation.duplicate_probability = [0.0, 0.02, 0.3][random.random_range(0..3)];
+        self.marker_probability = [0.0, 0.7, 0.9, 1.0][random.random_range(0..4)];
         let flush_probability = [0.0, 0.01, 0.2][self.flush_random.random_range(0..3)];
         for _ in 0..random.random_range(100..2000) {
             if self.flush_random.random_bool(flush_probability) {
@@ -153,7 +169,7 @@ impl Schedule {
         }
     }
 
-    /// Heals everything. The room must settle on three running voters and deliver a new frame.
+    /// Heals everything. The room must settle on three running voters and commit a new frame.
     fn check_liveness(&mut self) {
         self.heal();
         let simulation = &mut self.simulation;
@@ -161,33 +177,37 @@ impl Schedule {
         for index in 0..simulation.world.get_node_count() {
             simulation.world.update_node(index, |node| node.host.catch_up_budget_bytes = None);
         }
-        // With all nodes back, no witness is needed.
+        // With all nodes back, no player is needed.
         simulation.is_player_connected = false;
-        (0..simulation.world.get_node_count()).for_each(|index| simulation.world.note_client_contact(index));
         simulation.wait_until(|simulation| simulation.world.get_leaders().next().is_some());
-        simulation.is_player_connected = true;
-        let length = simulation.world.checker.player.length;
+        let length = simulation.world.checker.get_commit_length();
         for _ in 0..20 {
             simulation.wait_until_settled();
             simulation.play_frames(3);
             let leader = simulation.wait_until_settled();
             let replica = simulation.get_replica(leader);
             if replica.get_commit_length() > length
-                && simulation.world.checker.player.length == replica.get_commit_length()
+                && simulation.world.checker.get_commit_length() == replica.get_commit_length()
             {
                 self.faulty_node.take_if(|index| replica.is_voter(simulation.world.get_member(*index).id));
                 return;
             }
         }
-        panic!("the player received no new frame:\n{}", simulation.world.describe());
+        panic!("no new frame was committed:\n{}", simulation.world.describe());
     }
 }
 
 fn run_seed(seed: u64, is_traced: bool) {
     let simulation = Simulation::new(3 + seed as usize % 3, seed);
     let flush_random = SmallRng::seed_from_u64(!seed);
-    let mut schedule =
-        Schedule { simulation, faulty_node: None, snapshots: Default::default(), flush_random, is_traced };
+    let mut schedule = Schedule {
+        simulation,
+        faulty_node: None,
+        snapshots: Default::default(),
+        flush_random,
+        marker_probability: 0.0,
+        is_traced,
+    };
     // Until entry 0 is committed the room does not exist, and may be lost.
     schedule.simulation.is_link_down[0][2] = seed.is_multiple_of(4);
     schedule.simulation.wait_until(|simulation| simulation.get_replica(0).get_commit_length() > 0);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use framelog_replication::{Replica, Role};
+use framelog_replication::{ProvenPrefix, RecoveryRule, Replica, Role};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
@@ -26,10 +26,10 @@ pub struct Simulation {
     pub loss_probability: f64,
     /// The probability that a copy of a message arrives up to 2 s late.
     pub duplicate_probability: f64,
-    /// Whether the player receives from every running node and answers requests for witnesses.
+    /// Whether the player receives every committed entry, and shows its receipt to the nodes without a leader.
     pub is_player_connected: bool,
-    /// How long a history check takes.
-    pub history_check_duration_ms: u64,
+    /// What the receipt of the player proves.
+    player_prefix: ProvenPrefix,
     /// How often a node gets one more run of an incomplete prefix.
     pub fetch_interval_ms: u64,
     pub sent_count: u64,
@@ -37,8 +37,6 @@ pub struct Simulation {
     in_flight: BTreeMap<(u64, u64), Packet>,
     /// The completion time and record count of each node's running sync.
     running_syncs: [Option<(u64, usize)>; MAX_NODE_COUNT],
-    /// The epoch and start time of each node's latest history check.
-    history_checks: [(u64, u64); MAX_NODE_COUNT],
     last_heard_ms: [[u64; MAX_NODE_COUNT]; MAX_NODE_COUNT],
     proposal_count: u32,
 }
@@ -58,8 +56,7 @@ impl Simulation {
             loss_probability: 0.0,
             duplicate_probability: 0.0,
             is_player_connected: true,
-            history_check_duration_ms: 0,
-            history_checks: Default::default(),
+            player_prefix: ProvenPrefix::default(),
             fetch_interval_ms: 10,
             sent_count: 0,
             in_flight: BTreeMap::new(),
@@ -86,6 +83,10 @@ impl Simulation {
         self.world.find_replica(index).map(Replica::get_role)
     }
 
+    pub fn get_recovery_rule(&self, index: usize) -> Option<RecoveryRule> {
+        self.get_replica(index).get_last_recovery().map(|recovery| recovery.rule)
+    }
+
     pub fn get_record_count(&self, index: usize) -> usize {
         self.world.get_node(index).host.records.len()
     }
@@ -103,12 +104,29 @@ impl Simulation {
         self.is_link_down[second][first] = is_down;
     }
 
-    pub fn restart(&mut self, index: usize, record_count: usize) {
-        self.running_syncs[index] = None;
-        self.world.restart(index, record_count);
+    pub fn set_cluster_heard(&mut self, is_heard: bool) {
+        for index in 0..self.world.get_node_count() {
+            self.world.update_node(index, |node| node.host.has_heard_of_cluster = is_heard);
+        }
     }
 
-    /// Restarts a node with the records that it had synced.
+    /// Stops the node's running sync, and restarts the node with `restart_node`.
+    pub fn restart_with(&mut self, index: usize, restart_node: impl FnOnce(&mut Node)) {
+        self.running_syncs[index] = None;
+        self.world.update_node(index, restart_node);
+    }
+
+    /// Restarts a node's host with its first `record_count` records. Fewer than it had synced is a disk fault.
+    pub fn restart(&mut self, index: usize, record_count: usize) {
+        self.restart_with(index, |node| node.restart(record_count));
+    }
+
+    /// Restarts a node's process with the records that it had synced. Its marker proves that.
+    pub fn kill(&mut self, index: usize) {
+        self.restart_with(index, |node| node.restart_process(node.host.synced_count));
+    }
+
+    /// Restarts a node's host with the records that it had synced.
     pub fn cut_power(&mut self, index: usize) {
         self.restart(index, self.world.get_node(index).host.synced_count);
     }
@@ -160,6 +178,23 @@ impl Simulation {
     pub fn wait_until_settled(&mut self) -> usize {
         self.wait_until(|simulation| simulation.world.find_settled_leader().is_some());
         self.world.find_settled_leader().expect("the room is settled")
+    }
+
+    /// Runs until one more entry is committed, and returns how many milliseconds that took.
+    #[track_caller]
+    pub fn wait_for_commit(&mut self) -> u64 {
+        let length = self.world.checker.get_commit_length();
+        self.wait_until(|simulation| simulation.world.checker.get_commit_length() > length)
+    }
+
+    /// Asserts that none of the nodes `indices` leads at any time in the next 5 s, after 200 ms in which one may resign.
+    #[track_caller]
+    pub fn assert_paused(&mut self, indices: &[usize]) {
+        self.run_for(200);
+        for _ in 0..5000 {
+            self.run_for(1);
+            assert!(self.world.get_leaders().all(|leader| !indices.contains(&leader)), "{}", self.world.describe());
+        }
     }
 
     pub fn step(&mut self) {
@@ -219,20 +254,9 @@ impl Simulation {
         if self.now_ms.is_multiple_of(1000) {
             self.world.update_node(index, Node::notify_former_members);
         }
-        if let Some(replica) = self.world.find_replica(index).filter(|replica| replica.get_history_check().is_some()) {
-            let (epoch, check) = (replica.get_ballot().epoch, &mut self.history_checks[index]);
-            if check.0 != epoch {
-                *check = (epoch, self.now_ms);
-            }
-            if self.now_ms >= check.1 + self.history_check_duration_ms {
-                self.world.check_history(index, self.is_player_connected);
-            }
-        }
         if self.is_player_connected {
-            self.world.note_client_contact(index);
-            self.world.report_player_epoch(index);
-            self.world.deliver_to_player(index);
-            self.world.testify(index);
+            self.player_prefix = self.world.checker.get_committed_prefix();
+            self.world.connect_player(index, self.player_prefix);
         }
         let host = &self.world.get_node(index).host;
         if self.running_syncs[index].is_none() && host.has_unsynced_records() {

@@ -1,5 +1,7 @@
 //! Snapshots and replay.
 
+use framelog_replication::{Restorer, RoomState};
+
 use crate::node::{Node, Slot};
 use crate::simulation::Simulation;
 
@@ -58,9 +60,9 @@ fn the_remains_of_a_deleted_room_restore_nothing() {
 fn the_promise_of_an_epoch_survives_a_power_loss() {
     let mut simulation = Simulation::start(3);
     simulation.is_player_connected = false;
+    (0..3).for_each(|index| simulation.cut_power(index));
+    simulation.wait_until(|simulation| simulation.get_replica(0).is_leader());
     simulation.isolate(0);
-    (0..2).for_each(|index| simulation.cut_power(index));
-    simulation.wait_until(|simulation| simulation.get_replica(2).get_witness_request().is_some());
     let epoch = simulation.get_replica(2).get_ballot().epoch;
     assert!(epoch > 0);
     for index in [1, 2] {
@@ -82,4 +84,39 @@ fn a_snapshot_has_the_attachments_that_are_not_discarded() {
     node.host.deleted_count = deleted_count;
     node.restart(node.host.records.len());
     assert_eq!(Vec::from_iter(node.get_replica().unwrap().iter_attachments()), [b"new"]);
+}
+
+#[test]
+fn the_notes_survive_a_restart_and_only_a_change_is_written() {
+    let mut simulation = Simulation::start(3);
+    let record_count = simulation.get_record_count(1);
+    simulation.world.call(1, |replica, _, host| {
+        [&[1, 2][..], &[0, 7], &[0, 7]].map(|notes| replica.set_encoded_notes(notes, host))
+    });
+    assert_eq!(simulation.get_record_count(1), record_count + 2);
+    simulation.restart(1, record_count + 2);
+    assert_eq!(simulation.get_replica(1).get_notes(), [0, 7]);
+}
+
+#[test]
+fn a_legacy_log_keeps_its_entries_but_only_its_stored_stable_prefix_is_committed() {
+    let restore_legacy_log = |simulation: &Simulation| {
+        let mut restorer = Restorer::default();
+        simulation
+            .world
+            .get_node(1)
+            .host
+            .records
+            .iter()
+            .for_each(|record| restorer.apply_legacy_record(record).unwrap());
+        let Some(RoomState::Replica(replica)) = restorer.finish(0) else { panic!("the records hold no replica") };
+        (replica.get_commit_length(), replica.get_log().get_length())
+    };
+    let mut simulation = Simulation::start(3);
+    assert_eq!(restore_legacy_log(&simulation), (1, 11));
+    simulation.world.call(1, |replica, _, host| replica.write_commit_length(host));
+    simulation.play_frames(5);
+    assert_eq!(restore_legacy_log(&simulation), (11, 16));
+    simulation.cut_power(1);
+    assert_eq!(simulation.get_replica(1).get_commit_length(), 15);
 }

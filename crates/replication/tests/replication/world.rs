@@ -4,11 +4,10 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use framelog_protocol::{Member, MemberId};
-use framelog_replication::{Replica, WitnessOutcome};
+use framelog_replication::{Loss, ProvenPrefix, Replica};
 
 use crate::checker::Checker;
 use crate::node::{MAX_NODE_COUNT, Node, Slot, TestHost, create_member, get_node_index};
-use crate::sessions::encode_creation;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Packet {
@@ -59,13 +58,18 @@ impl World {
 
     /// Like [`Self::new`], with the boots that the first configuration names. Each node runs boot 1.
     pub fn with_boots(node_count: usize, boots: [u64; 3]) -> Self {
+        Self::create_room(node_count, boots, Default::default())
+    }
+
+    /// Like [`Self::with_boots`], with the nodes that the creator has not heard.
+    pub fn create_room(node_count: usize, boots: [u64; 3], is_silent: [bool; MAX_NODE_COUNT]) -> Self {
         let share = |index| SharedNode { node: Arc::new(Node::new(index)), cached_hash: Arc::default() };
         let mut world =
             Self { nodes: (0..node_count).map(share).collect(), packets: Vec::new(), checker: Checker::default() };
         world.update_node(0, |node| {
+            node.host.is_silent = is_silent;
             let members = [0, 1, 2].map(|index| create_member(index, boots[index]));
-            let replica =
-                Replica::create(0, members, &encode_creation(), &mut node.host).expect("the members are valid");
+            let replica = Replica::create(0, members, b"creation", &mut node.host).expect("the members are valid");
             node.slot = Slot::Replica(Box::new(replica));
         });
         world
@@ -125,7 +129,6 @@ impl World {
         let result = update(node);
         let sender_id = node.host.local.id;
         if let Slot::Replica(replica) = &mut node.slot {
-            replica.take_truncated_length();
             self.checker.check_replica(sender_id, replica);
             if replica.is_removed() {
                 node.retire(false);
@@ -156,10 +159,7 @@ impl World {
 
     /// Proposes `payload` and returns the new log length if the node accepts it.
     pub fn propose(&mut self, index: usize, payload: &[u8]) -> Option<u32> {
-        let (length, ballot) =
-            self.call(index, |replica, _, host| Some((replica.propose(payload, host).ok()?, replica.get_ballot())))??;
-        self.checker.note_proposal(length, ballot);
-        Some(length)
+        self.call(index, |replica, _, host| replica.propose(payload, host).ok())?
     }
 
     /// Asks the leader `index` to replace the voter on node `old_index`, and returns whether it accepts.
@@ -216,65 +216,23 @@ impl World {
         self.update_node(observer, Node::notify_former_members);
     }
 
-    /// Restarts a node with its first `record_count` records. Fewer than it had synced is a disk fault.
-    pub fn restart(&mut self, index: usize, record_count: usize) {
-        self.checker.has_disk_fault |= record_count < self.get_node(index).host.synced_count;
-        self.update_node(index, |node| node.restart(record_count));
-    }
-
-    pub fn note_client_contact(&mut self, index: usize) {
-        if self.find_replica(index).is_some_and(|replica| replica.get_leader().is_none()) {
-            self.call(index, |replica, _, _| {
+    /// Connects a player, whose receipt proves `prefix`, to the node if that has no leader.
+    pub fn connect_player(&mut self, index: usize, prefix: ProvenPrefix) {
+        let is_news = |replica: &Replica| {
+            !replica.has_client_contact()
+                || (replica.lacks_prefix(prefix) && replica.find_missing_prefix() != Some(prefix))
+        };
+        if self.find_replica(index).is_some_and(|replica| replica.get_leader().is_none() && is_news(replica)) {
+            self.call(index, |replica, now_us, host| {
                 replica.note_client_contact();
-                replica.set_may_have_witnesses(true);
+                replica.require_prefix(now_us, prefix, host);
             });
         }
     }
 
-    /// Tells a leader whose entries the player discards which epoch the player has promised.
-    pub fn report_player_epoch(&mut self, index: usize) {
-        let epoch = self.checker.player.highest_epoch;
-        if self.find_replica(index).is_some_and(|replica| replica.get_ballot().epoch < epoch) {
-            self.call(index, |replica, now_us, host| replica.exceed_epoch(now_us, epoch, host));
-        }
-    }
-
-    pub fn deliver_to_player(&mut self, index: usize) {
-        if let Some(replica) = self.nodes[index].node.get_replica() {
-            self.checker.deliver_to_player(replica);
-            if let Some(length) = self.checker.player.find_receipt(replica) {
-                self.call(index, |replica, _, _| replica.mark_stable(length));
-            }
-        }
-    }
-
-    /// Finishes the node's history check, if it has one. An absent player raises no objection.
-    pub fn check_history(&mut self, index: usize, is_player_present: bool) {
-        let Some(replica) =
-            self.nodes[index].node.get_replica().filter(|replica| replica.get_history_check().is_some())
-        else {
-            return;
-        };
-        let report = is_player_present.then(|| self.checker.player.testify(replica.get_ballot().epoch));
-        let is_complete = report.is_none_or(|report| {
-            self.checker.flushed_runs.get_hash(replica.get_log(), report.length) == Some(report.chain_hash)
-        });
-        self.call(index, |replica, now_us, host| replica.finish_history_check(now_us, is_complete, host));
-    }
-
-    /// Has the player answer the node's request for witnesses, if it has one.
-    pub fn testify(&mut self, index: usize) -> Option<WitnessOutcome> {
-        let epoch =
-            self.find_replica(index).filter(|replica| replica.get_history_check().is_none())?.get_witness_request()?;
-        let report = self.checker.player.testify(epoch);
-        self.call(index, |replica, now_us, host| replica.submit_witness_reports(now_us, epoch, &[report], host))
-    }
-
-    /// Has the player answer both requests of a recovery from two nodes.
-    #[track_caller]
-    pub fn assert_testimony_accepted(&mut self, index: usize) {
-        assert_eq!(self.testify(index), Some(WitnessOutcome::Continued));
-        assert_eq!(self.testify(index), Some(WitnessOutcome::Accepted));
+    /// Returns the verdict of the first node that reports the room as lost.
+    pub fn find_loss(&self) -> Option<Loss> {
+        (0..self.nodes.len()).find_map(|index| self.find_replica(index)?.get_loss())
     }
 }
 

@@ -1,0 +1,90 @@
+//! Which of a candidate's answers support it, and which quorum they form.
+
+use arrayvec::ArrayVec;
+
+use super::Replica;
+use super::candidate::MAX_ANSWER_COUNT;
+use crate::Host;
+use crate::deletion::Deletion;
+use crate::quorum::{Answer, Quorum, QuorumOptions, find_quorum};
+use crate::status::{Activity, Vote};
+
+impl Replica {
+    pub(super) fn create_own_answer(&self, host: &impl Host) -> Answer {
+        let member = *host.get_local();
+        Answer { member, status: self.get_status(member.id, host), has_voted: true, is_late: false }
+    }
+
+    /// Returns the strongest quorum among this replica and the answers selected by `predicate`.
+    pub(super) fn find_quorum(&self, host: &impl Host, predicate: impl Fn(&Answer) -> bool) -> Option<Quorum> {
+        let is_deletion_excluded = match self.find_deletion() {
+            Deletion::Excluded => true,
+            Deletion::Undated => self.has_client_contact || self.is_voter(host.get_local().id),
+            Deletion::Possible => false,
+        };
+        self.find_quorum_assuming(is_deletion_excluded, host, predicate)
+    }
+
+    /// Like [`Self::find_quorum`], with the given answer to whether a disk without the room may have deleted it.
+    pub(super) fn find_quorum_assuming(
+        &self,
+        is_deletion_excluded: bool,
+        host: &impl Host,
+        predicate: impl Fn(&Answer) -> bool,
+    ) -> Option<Quorum> {
+        let own_answer = self.create_own_answer(host);
+        let supporters: ArrayVec<&Answer, { MAX_ANSWER_COUNT + 1 }> =
+            self.get_answers().iter().filter(|answer| predicate(answer)).chain([&own_answer]).collect();
+        let counts_successors = self.is_log_generation(self.get_highest_ballot());
+        let options = QuorumOptions { counts_successors, is_deletion_excluded };
+        find_quorum(&self.get_deciding_configuration()?, options, &supporters)
+    }
+
+    /// Returns whether the room may have ended long ago: no other member has it, and one may have deleted its tombstone.
+    pub(super) fn find_deletion(&self) -> Deletion {
+        let mut deletion = Deletion::Excluded;
+        for Answer { member, status, .. } in self.get_answers() {
+            for voter in self.get_members().filter(|voter| voter.id.node_id == member.id.node_id) {
+                // Without a committed admission, the log may be one that this replica gave out as a deposed leader.
+                if status.position.length > 0 && status.has_joined {
+                    return Deletion::Excluded;
+                } else if status.position.length == 0 && status.covers(voter.id) {
+                    deletion = deletion.max(Deletion::from_status(status, voter.id, &self.log));
+                }
+            }
+        }
+        deletion
+    }
+
+    /// Returns whether the node of `answer` would vote for this replica in a new ballot.
+    pub(super) fn is_supporter(&self, answer: &Answer) -> bool {
+        let (status, position) = (&answer.status, self.log.get_last_position());
+        !status.has_leader(position) && status.position <= position && status.activity != Activity::Ended
+    }
+
+    /// Returns whether the node of `answer` has a vote that counts in the running campaign, or can still give one.
+    pub(super) fn may_vote(&self, answer: &Answer) -> bool {
+        let (Answer { status, has_voted, is_late, .. }, ballot) = (answer, self.state.ballot);
+        self.is_supporter(answer)
+            && !is_late
+            && (*has_voted || status.ballot < ballot || (status.ballot, status.vote) == (ballot, Vote::Pending))
+    }
+
+    /// Returns the quorum that has voted in the running campaign.
+    pub(super) fn count_votes(&self, host: &impl Host) -> Option<Quorum> {
+        self.find_quorum(host, |answer| answer.has_voted && !answer.is_late)
+            .filter(|_| self.storage.is_promise_durable())
+    }
+
+    /// Returns whether a node with one of `activities` has a better log, or an equal one and a better rank.
+    pub(super) fn has_better_rival(&self, activities: &[Activity], host: &impl Host) -> bool {
+        let Some(configuration) = self.log.get_configuration() else { return false };
+        let (position, local_rank) = (self.log.get_last_position(), configuration.get_rank(host.get_local().id));
+        self.get_answers().iter().any(|Answer { member, status, .. }| {
+            let wins_tie = status.position == position && configuration.get_rank(member.id) < local_rank;
+            // A recovery must use the best log, but an election need not.
+            let is_bypassed = activities == [Activity::Electable] && self.should_bypass_member(member.id, host);
+            activities.contains(&status.activity) && (status.position > position || wins_tie) && !is_bypassed
+        })
+    }
+}
