@@ -675,6 +675,10 @@ namespace Framelog
         ///  No server has answered the join. The event's text has the cause.
         /// </summary>
         Unreachable,
+        /// <summary>
+        ///  The disks of the room's servers lack the frames that the match needs to continue. It has no result.
+        /// </summary>
+        RoomLost,
     }
 
 

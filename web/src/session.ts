@@ -71,6 +71,7 @@ const FAILURES = [
   "unsupportedFeature",
   "unknownSecret",
   "unreachable",
+  "roomLost",
 ] as const;
 const MAX_SEAT_COUNT = 16;
 const BACKEND_SEAT = 255;

@@ -130,7 +130,8 @@ export type Failure =
   | "replaced"
   | "unsupportedFeature"
   | "unknownSecret"
-  | "unreachable";
+  | "unreachable"
+  | "roomLost";
 
 /** An advisory notification. */
 export type SessionEvent =

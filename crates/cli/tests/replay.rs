@@ -4,7 +4,7 @@ use std::process::{Command, Output};
 
 use framelog_protocol::{
     Creation, Desync, End, EndReason, Entry, FrameDelta, Replay, RoomId, RoomSettings, SeatSet, SlotKind, SlotKinds,
-    Writer,
+    Writer, split_entries,
 };
 
 /// Returns a two-frame match in which seat 1 is late for frame 1.
@@ -70,4 +70,20 @@ fn inspect_prints_no_agreed_frame_for_a_match_with_a_desync() {
         let summary: serde_json::Value = serde_json::from_slice(&output.stdout).unwrap();
         assert_eq!(summary["last_agreed_checksum_frame"].as_u64(), expected);
     }
+}
+
+#[test]
+fn a_partial_replay_is_printed_but_not_verified() {
+    let complete_file = encode_replay();
+    let mut payloads = Vec::from_iter(split_entries(Replay::decode(&complete_file).unwrap().stream));
+    let mut stream = Vec::new();
+    payloads.drain(..3).for_each(|payload| stream.write_prefixed(payload.unwrap()));
+    let file = Replay::encode(RoomId(7), &stream);
+    let summary: serde_json::Value = serde_json::from_slice(&run_replay(&["inspect"], &file).stdout).unwrap();
+    assert_eq!((&summary["is_partial"], &summary["frame_count"]), (&true.into(), &1.into()));
+    assert!(summary["end_reason"].is_null());
+    assert_eq!(run_replay(&["frames"], &file).stdout, b"{\"frame\":0,\"inputs\":[\"ab\",\"02\"]}\n");
+    let output = run_replay(&["verify"], &file);
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8(output.stderr).unwrap().contains("it is partial"));
 }

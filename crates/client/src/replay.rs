@@ -25,16 +25,24 @@ pub struct ReplaySession {
 impl ReplaySession {
     /// Verifies the digest and every entry of a replay file.
     pub fn new(file: &[u8]) -> Result<Self, DecodeError> {
-        let replay = Replay::decode(file)?;
+        Replay::decode(file).map(Self::from_replay)
+    }
+
+    /// Like [`Self::new`], but also accepts the partial replay of a lost match, whose last frame is not the match's end.
+    pub fn from_partial_file(file: &[u8]) -> Result<Self, DecodeError> {
+        Replay::decode_partial(file).map(Self::from_replay)
+    }
+
+    fn from_replay(replay: Replay) -> Self {
         let settings = *replay.history.get_settings();
-        Ok(Self {
+        Self {
             room_id: replay.room_id,
             settings,
             frame_count: replay.history.get_frame_count(),
             metadata: replay.history.get_creation().metadata.clone(),
             frames: FrameQueue::new(None, replay.stream.to_vec()),
             rollback: Rollback::new(&settings, 0, 0, false),
-        })
+        }
     }
 
     pub fn get_room_id(&self) -> RoomId {

@@ -162,6 +162,8 @@ enum FramelogFailure
   FRAMELOG_FAILURE_UNKNOWN_SECRET,
   // No server has answered the join. The event's text has the cause.
   FRAMELOG_FAILURE_UNREACHABLE,
+  // The disks of the room's servers lack the frames that the match needs to continue. It has no result.
+  FRAMELOG_FAILURE_ROOM_LOST,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L

@@ -246,6 +246,8 @@ pub enum FramelogFailure {
     UnknownSecret,
     /// No server has answered the join. The event's text has the cause.
     Unreachable,
+    /// The disks of the room's servers lack the frames that the match needs to continue. It has no result.
+    RoomLost,
 }
 
 impl From<SessionError> for FramelogFailure {
@@ -259,6 +261,7 @@ impl From<SessionError> for FramelogFailure {
             SessionError::Refused(Refusal::Kicked) => Self::Kicked,
             SessionError::Refused(Refusal::Replaced) => Self::Replaced,
             SessionError::Refused(Refusal::UnsupportedFeature) => Self::UnsupportedFeature,
+            SessionError::Refused(Refusal::RoomLost) => Self::RoomLost,
             SessionError::TimedOut { .. } => Self::TimedOut,
             SessionError::VersionMismatch { .. } => Self::VersionMismatch,
             SessionError::DownlinkTooSlow { .. } => Self::DownlinkTooSlow,

@@ -52,6 +52,9 @@ pub enum Refusal {
     Replaced,
     #[error("the room requires a feature that this client does not support")]
     UnsupportedFeature,
+    /// Only a [`HelloReply`](crate::HelloReply) carries it.
+    #[error("the match is lost: the disks of its servers lack the frames that it needs to continue")]
+    RoomLost,
 }
 
 impl Refusal {

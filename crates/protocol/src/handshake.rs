@@ -19,6 +19,7 @@ use crate::{
 /// The size of every hello. The padding makes it larger than any reply, so a forged source address gains nothing.
 pub const HELLO_BYTES: usize = 128;
 const SIGNED_BYTES: usize = HELLO_BYTES - blake3::OUT_LEN;
+const ROOM_LOST_BYTES: [u8; 2] = [Refusal::RoomEnded as u8, Refusal::RoomLost as u8];
 
 /// Random bytes from which, with the other end's, a connection's key is derived.
 pub type HandshakeNonce = [u8; 16];
@@ -177,6 +178,11 @@ impl Hello {
                 buffer.write_u8(1);
                 addresses.encode(buffer);
             }
+            // A client of version 0.2 ignores the last byte, and takes the room for ended.
+            HelloReply::Refused(Refusal::RoomLost) => {
+                buffer.write_u8(2);
+                buffer.write_bytes(&ROOM_LOST_BYTES);
+            }
             HelloReply::Refused(refusal) => buffer.write_bytes(&[2, *refusal as u8]),
             HelloReply::NotFound { unavailable_s } => {
                 buffer.write_u8(3);
@@ -215,6 +221,7 @@ impl Hello {
                 (HelloReply::Welcome(connection_id), Some(channel))
             }
             1 => (HelloReply::Redirect(AddressList::decode(reader)?), None),
+            2 if reader.get_remaining().starts_with(&ROOM_LOST_BYTES) => (HelloReply::Refused(Refusal::RoomLost), None),
             2 => (HelloReply::Refused(Refusal::decode(reader)?), None),
             3 => (HelloReply::NotFound { unavailable_s: reader.read_varint()? }, None),
             _ => return Err(DecodeError::Invalid("hello reply").into()),
@@ -248,4 +255,25 @@ pub fn encode_version_mismatch() -> [u8; 2] {
 /// must not end an attempt.
 pub fn decode_version_mismatch(datagram: &[u8]) -> Result<u8, DecodeError> {
     PacketKind::VersionMismatch.read_header(datagram)?.read_u8()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::RoomSettings;
+
+    #[test]
+    fn a_client_that_reads_one_refusal_byte_takes_a_lost_room_for_ended() {
+        let (key_ring, grant) = (KeyRing::new([[7; 32]]).unwrap(), Grant::Spectator { delay_ms: 0 });
+        let token = key_ring.issue_token(RoomId(1), grant, RoomSettings::new(2, 60, 1), []);
+        let (hello, server_nonce) = (Hello::new(&token, SessionId(1), [1; 16]), [2; 16]);
+        for refusal in [Refusal::RoomEnded, Refusal::RoomLost] {
+            let mut datagram = Vec::new();
+            hello.seal_reply(&server_nonce, &HelloReply::Refused(refusal), &mut datagram);
+            assert_eq!(hello.open_reply(&mut datagram.clone()).unwrap().0, HelloReply::Refused(refusal));
+            let sealed_body = &mut datagram[1 + server_nonce.len()..];
+            let body = hello.derive_cipher(&server_nonce).open(Direction::FromResponder, 0, sealed_body).unwrap();
+            assert_eq!((body[0], Refusal::decode(&mut Reader::new(&body[1..]))), (2, Ok(Refusal::RoomEnded)));
+        }
+    }
 }

@@ -11,7 +11,7 @@ pub struct Replay<'a> {
     pub room_id: RoomId,
     /// The log as length-prefixed entries; see [`split_entries`].
     pub stream: &'a [u8],
-    /// The state after the last entry, which ends the room.
+    /// The state after the last entry, which ends the room unless the replay is partial.
     pub history: History,
 }
 
@@ -48,6 +48,15 @@ impl<'a> Replay<'a> {
 
     /// Checks the digest and every entry of `file`.
     pub fn decode(file: &'a [u8]) -> Result<Self, DecodeError> {
+        let replay = Self::decode_partial(file)?;
+        match replay.history.has_ended() {
+            true => Ok(replay),
+            false => Err(DecodeError::Invalid("replay: it is partial, because the room's last entry is missing")),
+        }
+    }
+
+    /// Like [`Self::decode`], but also accepts the committed prefix of a lost room, which is no result.
+    pub fn decode_partial(file: &'a [u8]) -> Result<Self, DecodeError> {
         let (room_id, mut reader) = Self::read_header(file)?;
         let (stream, _) =
             reader.read_remaining().split_last_chunk::<{ blake3::OUT_LEN }>().ok_or(DecodeError::Truncated)?;
@@ -61,9 +70,6 @@ impl<'a> Replay<'a> {
         }
         for payload in payloads {
             history.apply(payload?)?;
-        }
-        if !history.has_ended() {
-            return Err(DecodeError::Invalid("replay: the room's last entry is missing"));
         }
         Ok(Self { room_id, stream, history })
     }

@@ -22,6 +22,7 @@ const STATUS_BY_STATE: Partial<Record<SessionState, string>> = {
 const CAUSE_BY_FAILURE: Partial<Record<Failure, string>> = {
   seatExpired: "You were away for too long, and the match went on without you.",
   roomEnded: "The match ended while you were away.",
+  roomLost: "The match is lost, because two of its servers lost their disks.",
   downlinkTooSlow: "Your network could not keep up. Lower the added loss.",
 };
 

@@ -8,7 +8,7 @@ use std::process::ExitCode;
 use anyhow::{Context, ensure};
 use framelog_arena::Arena;
 use framelog_client::{FrameInputs, MissedReason, ReplaySession, Request, RequestSource, SeatInput};
-use framelog_protocol::{End, History, Phase, Replay};
+use framelog_protocol::{Phase, Replay};
 use serde_json::json;
 
 /// The largest file that a room can produce is below this: four hours of 1,024 changing bytes at 120 Hz.
@@ -31,7 +31,7 @@ enum Action {
     },
     /// Print every frame's inputs as JSON Lines.
     Frames { file: PathBuf },
-    /// Check the file's digest and hash chain. Exits with 1 if the file is damaged or is not the expected match.
+    /// Check the file's digest and hash chain. Exits with 1 if the file is damaged, is partial or is not the expected match.
     Verify {
         file: PathBuf,
         /// The `history_hash` that the room API reports. Without it, a file that was rewritten as a whole passes.
@@ -55,7 +55,7 @@ pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
             writeln!(output, "{:#}", summarize_replay(&file, arena).with_context(describe_failure)?)
         }
         Action::Frames { .. } => {
-            let session = ReplaySession::new(&file).with_context(describe_failure)?;
+            let session = ReplaySession::from_partial_file(&file).with_context(describe_failure)?;
             visit_frames(session, |frame, inputs| write_frame(output, frame, inputs))
         }
         Action::Verify { history_hash, .. } => match verify_replay(&file, history_hash) {
@@ -127,17 +127,13 @@ fn write_frame(output: &mut impl Write, frame: u32, inputs: FrameInputs<'_>) -> 
     output.write_all(b"]}\n")
 }
 
-fn get_end(history: &History) -> End {
-    let Phase::Ended(end) = history.get_phase() else { unreachable!("Replay::decode accepts only ended rooms") };
-    end
-}
-
 fn summarize_replay(file: &[u8], simulates_arena: bool) -> anyhow::Result<serde_json::Value> {
-    let Replay { room_id, history, .. } = Replay::decode(file)?;
-    let (settings, end) = (history.get_settings(), get_end(&history));
+    let Replay { room_id, history, .. } = Replay::decode_partial(file)?;
+    let settings = history.get_settings();
+    let end = if let Phase::Ended(end) = history.get_phase() { Some(end) } else { None };
     let mut arena = simulates_arena.then(|| Arena::new(settings.seat_count));
     let mut missed_counts = vec![[0u32; 3]; settings.seat_count];
-    visit_frames(ReplaySession::new(file)?, |_, inputs| {
+    visit_frames(ReplaySession::from_partial_file(file)?, |_, inputs| {
         for (counts, input) in missed_counts.iter_mut().zip(inputs.iter()) {
             if let SeatInput::Missed(reason) = input {
                 counts[reason as usize] += 1;
@@ -157,9 +153,10 @@ fn summarize_replay(file: &[u8], simulates_arena: bool) -> anyhow::Result<serde_
         "input_bytes": settings.input_bytes,
         "metadata": history.get_creation().metadata,
         "frame_count": history.get_frame_count(),
-        "end_reason": end.reason,
+        "is_partial": end.is_none(),
+        "end_reason": end.map(|end| end.reason),
         "history_hash": format!("{:016x}", history.get_hash()),
-        "last_agreed_checksum_frame": end.last_agreed_frame.filter(|_| history.get_desync().is_none()),
+        "last_agreed_checksum_frame": end.and_then(|end| end.last_agreed_frame).filter(|_| history.get_desync().is_none()),
         "desync": history.get_desync().map(|desync| {
             json!({ "frame": desync.frame, "minority_seats": desync.minority.iter().collect::<Vec<_>>() })
         }),
