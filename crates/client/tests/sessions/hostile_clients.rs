@@ -2,9 +2,9 @@
 
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
-use framelog_client::{Event, SeatSet, SessionConfig, SessionState};
+use framelog_client::{Event, SeatSet, SessionConfig, SessionError, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse};
-use framelog_protocol::{Channel, Hello, Phase, RoomId, SessionId, Transfer, Upstream};
+use framelog_protocol::{Channel, Hello, HelloReply, Phase, Refusal, RoomId, SessionId, Transfer, Upstream};
 
 use crate::world::{SETTINGS, World};
 
@@ -198,4 +198,54 @@ fn spectator_with_many_connections_stalls_no_spectator_of_its_own_or_another_roo
             assert!(frame_count >= 55 && gap_us < 100_000, "frame_count is {frame_count}, and gap_us is {gap_us}");
         }
     }
+}
+
+/// Connects spectators to every node, each from the address that `get_source` gives its index. Returns the refusal count.
+fn connect_spectators(world: &mut World, token: &str, count: u32, get_source: fn(u32) -> SocketAddr) -> usize {
+    let mut refusal_count = 0;
+    for (index, node_index) in (0..count).flat_map(|index| (0..3).map(move |node_index| (index, node_index))) {
+        let (now_us, hello) = (world.now_us, create_numbered_hello(token, index.into(), 1));
+        let (node, mut datagram) = (world.get_node(node_index), Vec::new());
+        hello.seal(&mut datagram);
+        node.get_client_datagrams().clear();
+        node.handle_client_datagram(now_us, get_source(index), &mut datagram);
+        match hello.open_reply(node.get_client_datagrams().get_mut(0).unwrap().1).unwrap() {
+            (_, Some(mut channel)) => {
+                datagram.clear();
+                channel.seal(&mut datagram, |buffer| Upstream::default().encode(buffer));
+                node.handle_client_datagram(now_us, get_source(index), &mut datagram);
+            }
+            (reply, None) => refusal_count += usize::from(reply == HelloReply::Refused(Refusal::TooManySessions)),
+        }
+    }
+    refusal_count
+}
+
+#[test]
+fn a_full_audience_keeps_its_connections_and_the_newcomer_is_refused_until_some_fall_silent() {
+    let mut world = World::start_match();
+    let room_id = world.get_room().room_id;
+    let token = create_spectator_token(&mut world, room_id);
+    let first_index = world.add_player(&token, SessionConfig::default());
+    world.run_for_ms(1500);
+    assert_eq!(connect_spectators(&mut world, &token, 1100, forge_address), 3 * (1101 - 1024));
+    let refused_index = world.add_player(&token, SessionConfig::default());
+    world.measure_for_ms(6000);
+    let expected_event = Event::Failed(SessionError::Refused(Refusal::TooManySessions));
+    assert_eq!(world.players[refused_index].session.poll_event(), Some(expected_event));
+    assert!(world.players[first_index].stats.max_receipt_gap_us < 100_000);
+    let late_index = world.add_player(&token, SessionConfig::default());
+    world.run_for_ms(1000);
+    assert!(world.players[late_index].get_confirmed_frame_count() > 0);
+}
+
+#[test]
+fn one_host_that_fills_the_audience_excludes_only_itself() {
+    let mut world = World::start_match();
+    let room_id = world.get_room().room_id;
+    let token = create_spectator_token(&mut world, room_id);
+    assert_eq!(connect_spectators(&mut world, &token, 1100, |_| HOSTILE_ADDRESS), 3 * (1100 - 1024));
+    let index = world.add_player(&token, SessionConfig::default());
+    world.run_for_ms(1000);
+    assert!(world.players[index].get_confirmed_frame_count() > 0);
 }

@@ -4,9 +4,10 @@ mod cookie_issuer;
 mod hello_filter;
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use framelog_protocol::{ConnectionId, Grant, HandshakeNonce, Hello, SeatSet, prefetch};
+use framelog_protocol::{ConnectionId, Grant, HandshakeNonce, Hello, HelloReply, Refusal, SeatSet, prefetch};
 use smallvec::SmallVec;
 
 use self::cookie_issuer::CookieIssuer;
@@ -19,8 +20,13 @@ pub const CONNECTION_SERIAL_BITS: u32 = 14;
 const SERIAL_MASK: u32 = (1 << CONNECTION_SERIAL_BITS) - 1;
 /// The limit for one player's token, on established and on other connections separately.
 const MAX_PLAYER_CONNECTION_COUNT: usize = 4;
-/// The same limit for all spectators together.
-const MAX_SPECTATOR_CONNECTION_COUNT: usize = 1024;
+/// A further spectator is refused. It also limits the pending connections of spectators.
+const MAX_AUDIENCE_SIZE: usize = 1024;
+/// One IP address counts as at most this many spectators toward the refusal of another address.
+const MAX_COUNTED_SPECTATORS_PER_HOST: usize = 16;
+/// The limit on the other connections of all spectators. Beyond the audience, it covers the handshakes that
+/// were in flight when that became full, and silent spectators. An evicted spectator would connect again.
+const MAX_SPECTATOR_CONNECTION_COUNT: usize = 2 * MAX_AUDIENCE_SIZE;
 const HANDSHAKE_TIMEOUT_US: u64 = 5_000_000;
 const IDLE_TIMEOUT_US: u64 = 30_000_000;
 
@@ -56,6 +62,13 @@ fn choose_evicted_index<'a>(now_us: u64, connections: impl Iterator<Item = (usiz
         (now_us < received_us + HANDSHAKE_TIMEOUT_US, Reverse(host_connections.len()), received_us, index)
     });
     ranks.min().map(|(.., index)| index)
+}
+
+/// Tells the sender of `hello` that it will never get a connection.
+fn refuse_hello(source: SocketAddr, hello: &Hello, refusal: Refusal, host: &mut impl Host) {
+    let nonce = (u128::from(host.get_random()) << 64 | u128::from(host.get_random())).to_le_bytes();
+    let reply = HelloReply::Refused(refusal);
+    host.get_client_datagrams().push_with(source, |buffer| hello.seal_reply(&nonce, &reply, buffer));
 }
 
 impl ConnectionTable {
@@ -118,11 +131,35 @@ impl ConnectionTable {
         let index = match known_index {
             Some(index) if self.connections[index].is_established() => return None,
             Some(index) => index,
+            None if hello.grant.get_seats().is_empty() && self.is_audience_full(now_us, source, hello) => {
+                refuse_hello(source, hello, Refusal::TooManySessions, host);
+                return None;
+            }
             None if !is_new => return None,
             None => self.insert(now_us, source, hello, id_prefix, claim_count, host),
         };
         self.connections[index].send_welcome(source, hello, host);
         known_index.is_none().then(|| self.connections[index].get_server_nonce())
+    }
+
+    /// Returns whether the spectator that sent `hello` from `source` is a newcomer to a full audience.
+    fn is_audience_full(&self, now_us: u64, source: SocketAddr, hello: &Hello) -> bool {
+        let spectators = &self.connections[self.player_count..];
+        if spectators.len() < MAX_AUDIENCE_SIZE {
+            return false;
+        }
+        let mut host_counts = BTreeMap::<_, usize>::new();
+        for spectator in spectators.iter().filter(|spectator| !spectator.is_pending()) {
+            if spectator.get_sender().session_id == hello.session_id {
+                return false;
+            } else if now_us < spectator.get_last_received_us() + HANDSHAKE_TIMEOUT_US {
+                *host_counts.entry(spectator.get_address().ip()).or_default() += 1;
+            }
+        }
+        let own_count = host_counts.remove(&source.ip()).unwrap_or(0);
+        let other_count: usize =
+            host_counts.into_values().map(|count| count.min(MAX_COUNTED_SPECTATORS_PER_HOST)).sum();
+        own_count + other_count >= MAX_AUDIENCE_SIZE
     }
 
     fn insert(
@@ -177,7 +214,11 @@ impl ConnectionTable {
     /// A hello, which may be a replay, thereby displaces only pending connections within the limit.
     fn enforce_limit(&mut self, now_us: u64, grant: Grant, is_pending: bool, spare_count: usize) {
         let seats = grant.get_seats();
-        let limit = if seats.is_empty() { MAX_SPECTATOR_CONNECTION_COUNT } else { MAX_PLAYER_CONNECTION_COUNT };
+        let limit = match (seats.is_empty(), is_pending) {
+            (false, _) => MAX_PLAYER_CONNECTION_COUNT,
+            (true, true) => MAX_AUDIENCE_SIZE,
+            (true, false) => MAX_SPECTATOR_CONNECTION_COUNT,
+        };
         loop {
             let same_kind = self.connections.iter().enumerate().filter(|(_, connection)| {
                 connection.get_grant().get_seats() == seats && connection.is_pending() == is_pending
