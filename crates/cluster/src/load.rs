@@ -10,8 +10,9 @@ pub(crate) const STANDARD_ROOM_COST: u32 = 240;
 const MIN_ROOM_COST: u32 = STANDARD_ROOM_COST / 4;
 /// Larger inputs cost more in the WAL, on the links and in repairs than their datagrams cost in CPU.
 const MAX_SMALL_INPUT_BYTES: u32 = 32;
-/// A replica stays in memory for a minute or more after the end. This bounds the rate of very short matches.
-const ENDED_REPLICA_COST: u32 = 4;
+/// A replica stays in memory for a minute or more after the end. This many fit the memory that one unit of
+/// `room_capacity` stands for, which bounds the rate of very short matches.
+const MAX_ENDED_REPLICAS_PER_ROOM: u32 = 200;
 /// A node sends to spectators within a budget of this part of its capacity, however many there are.
 const SPECTATOR_BUDGET_DIVISOR: u32 = 10;
 /// The default frame limit is four hours, and reserving disk space for that would idle most servers.
@@ -156,7 +157,7 @@ impl NodeLoad {
     /// Returns the load as a share of the node's capacity.
     pub fn get_utilization(&self) -> f32 {
         let room_cost = self.led_cost as f32 * LEADER_WEIGHT + self.followed_cost as f32 * FOLLOWER_WEIGHT;
-        self.get_capacity_share(room_cost + self.get_reader_cost())
+        self.get_capacity_share(room_cost + self.spectator_cost as f32)
     }
 
     /// Returns the cost of all live replicas, as a share of three times the node's capacity.
@@ -183,8 +184,10 @@ impl NodeLoad {
     }
 
     pub(crate) fn can_lead(&self, cost: u32, admission_share: f32) -> bool {
+        let led_cost = self.led_cost as f32 + cost as f32 + self.spectator_cost as f32;
         self.can_follow(cost, ReplicaPriority::Creation)
-            && self.get_capacity_share(self.led_cost as f32 + cost as f32 + self.get_reader_cost()) <= admission_share
+            && self.get_capacity_share(led_cost) <= admission_share
+            && self.ended_room_count < self.room_capacity.saturating_mul(MAX_ENDED_REPLICAS_PER_ROOM)
     }
 
     /// A follower may use the reserve. Otherwise the survivors of a lost zone would block new rooms after its return.
@@ -203,10 +206,6 @@ impl NodeLoad {
         let spare_share = ReplicaPriority::MissingZone.get_max_replica_share() - self.get_replica_share();
         // One less, so that rounding cannot promise what the node then refuses.
         ((spare_share / self.get_capacity_share(1.0 / 3.0)) as u32).saturating_sub(1)
-    }
-
-    fn get_reader_cost(&self) -> f32 {
-        self.spectator_cost as f32 + self.ended_room_count as f32 * ENDED_REPLICA_COST as f32
     }
 
     pub(crate) fn get_capacity_share(&self, weighted_cost: f32) -> f32 {
@@ -229,11 +228,12 @@ mod tests {
     }
 
     #[test]
-    fn spectators_and_ended_rooms_use_up_the_admission_share() {
+    fn spectators_use_up_the_admission_share_and_ended_rooms_only_memory() {
         let idle = NodeLoad { room_capacity: 10, is_accepting_rooms: true, ..NodeLoad::default() };
         assert!(idle.can_lead(STANDARD_ROOM_COST, 0.5));
         assert!(!NodeLoad { spectator_cost: 1000, ..idle }.can_lead(STANDARD_ROOM_COST, 0.5));
-        assert!(!NodeLoad { ended_room_count: 250, ..idle }.can_lead(STANDARD_ROOM_COST, 0.5));
+        assert!(NodeLoad { ended_room_count: 1999, led_cost: 960, ..idle }.can_lead(STANDARD_ROOM_COST, 0.5));
+        assert!(!NodeLoad { ended_room_count: 2000, ..idle }.can_lead(STANDARD_ROOM_COST, 0.5));
     }
 
     #[test]
