@@ -4,6 +4,8 @@
 use framelog_protocol::{COMMAND_BYTES_PER_S, Feature, History, RoomSettings};
 use serde::{Deserialize, Serialize};
 
+use crate::CpuLoad;
+
 /// The cost of a four-seat 60 Hz room with small inputs, which is the unit of `room_capacity`.
 pub(crate) const STANDARD_ROOM_COST: u32 = 240;
 /// Every room takes an election in a failover and a membership change in a repair, however slowly it ticks.
@@ -73,6 +75,8 @@ pub enum ClientAddressState {
 pub struct MeasuredLoad {
     ended_room_count: u32,
     spectator_cost: u32,
+    /// The cost of the led rooms that have had a frame and have not ended.
+    started_cost: u32,
     disk_growth_bytes: u64,
 }
 
@@ -83,12 +87,13 @@ impl MeasuredLoad {
     }
 
     /// A spectator gets a player's frames and sends no inputs, so it costs half a seat.
-    pub fn add_replica(&mut self, history: &History, spectator_count: usize) {
+    pub fn add_replica(&mut self, history: &History, is_leader: bool, spectator_count: usize) {
         let settings = history.get_settings();
         let spectator_cost = spectator_count as u32 * get_room_cost(settings) / (2 * settings.seat_count as u32);
         self.spectator_cost = self.spectator_cost.saturating_add(spectator_cost);
         self.ended_room_count += u32::from(history.has_ended());
         if !history.has_ended() {
+            self.started_cost += if is_leader && history.get_frame_count() > 0 { get_room_cost(settings) } else { 0 };
             let remaining_count = settings.frame_limit.saturating_sub(history.get_frame_count());
             let frame_count = remaining_count.min(DISK_HORIZON_S * settings.tick_hz);
             self.disk_growth_bytes += u64::from(frame_count) * (settings.seat_count * settings.input_bytes) as u64;
@@ -100,6 +105,7 @@ impl MeasuredLoad {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct NodeReport {
     pub measured_load: MeasuredLoad,
+    pub cpu_load: CpuLoad,
     pub is_slow: bool,
     pub max_lateness_us: u32,
     pub client_address_state: ClientAddressState,
@@ -108,12 +114,13 @@ pub struct NodeReport {
 
 impl NodeReport {
     pub(crate) fn complete_load(&self, load: NodeLoad) -> NodeLoad {
-        let MeasuredLoad { ended_room_count, spectator_cost, .. } = self.measured_load;
+        let MeasuredLoad { ended_room_count, spectator_cost, started_cost, .. } = self.measured_load;
         let max_spectator_cost = load.room_capacity.saturating_mul(STANDARD_ROOM_COST) / SPECTATOR_BUDGET_DIVISOR;
         let spectator_cost = spectator_cost.min(max_spectator_cost);
         NodeLoad {
             ended_room_count,
             spectator_cost,
+            is_cpu_reserved: self.cpu_load.is_saturated_by(load.led_cost, started_cost),
             is_slow: self.is_slow,
             max_lateness_us: self.max_lateness_us,
             client_address_state: self.client_address_state,
@@ -148,6 +155,9 @@ pub struct NodeLoad {
     pub spectator_cost: u32,
     #[serde(default)]
     pub client_address_state: ClientAddressState,
+    /// The rooms that it leads will saturate its event loop once they all run, so it leads no further one.
+    #[serde(default)]
+    pub is_cpu_reserved: bool,
     /// No player has reached the node since its start. Only the reports to its peers carry this.
     #[serde(skip)]
     pub is_address_unproven: bool,
@@ -187,6 +197,7 @@ impl NodeLoad {
         let led_cost = self.led_cost as f32 + cost as f32 + self.spectator_cost as f32;
         self.can_follow(cost, ReplicaPriority::Creation)
             && self.get_capacity_share(led_cost) <= admission_share
+            && !self.is_cpu_reserved
             && self.ended_room_count < self.room_capacity.saturating_mul(MAX_ENDED_REPLICAS_PER_ROOM)
     }
 

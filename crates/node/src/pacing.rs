@@ -5,6 +5,8 @@
 //! A saturated loop takes larger batches still, and is overloaded only if the largest do not help. See
 //! journal/socket-path.md and journal/batches-before-overload.md.
 
+use framelog_cluster::CpuLoad;
+
 const WINDOW_US: u64 = 100_000;
 const BUSY_TURN_INTERVAL_US: u64 = 1000;
 /// The datagram rate at which the interval reaches `BUSY_TURN_INTERVAL_US`.
@@ -24,11 +26,17 @@ const OVERLOAD_EXIT_UTILIZATION: f64 = (BATCH_SHRINK_UTILIZATION + OVERLOAD_ENTR
 /// About a fifth of `BUSY_TURN_INTERVAL_US` in work, after which the peers and the WAL are served again: other rooms'
 /// commits wait for them.
 const BUSY_CLIENT_SEND_COUNT: u64 = 48;
+/// In a smaller batch, the system call and cold caches outweigh the datagrams.
+const MIN_MEASURED_BATCH_COUNT: usize = 16;
+/// Each batch moves the estimate of a datagram's cost by this share of it, but by at least the minimum.
+const COST_STEP_SHARE: f32 = 1.0 / 64.0;
+const MIN_COST_STEP_NS: f32 = 50.0;
 
 #[derive(Debug, Default)]
 pub struct Pacing {
     window_start_us: u64,
     window_datagram_count: u64,
+    window_sent_count: u64,
     window_busy_us: u64,
     /// The part of `turn_interval_us` that saturation has added.
     extra_interval_us: u64,
@@ -37,9 +45,21 @@ pub struct Pacing {
     /// The share of recent time spent in turns, including time without a CPU.
     pub utilization: f64,
     pub is_overloaded: bool,
+    pub cpu_load: CpuLoad,
 }
 
 impl Pacing {
+    /// Notes that sending `datagram_count` datagrams to clients took `duration_us`. The cost follows the median of the
+    /// batches, so that neither a pause nor a preemption distorts it.
+    pub fn record_send(&mut self, datagram_count: usize, duration_us: u64) {
+        self.window_sent_count += datagram_count as u64;
+        if datagram_count >= MIN_MEASURED_BATCH_COUNT {
+            let cost_ns = &mut self.cpu_load.datagram_cost_ns;
+            let step_ns = (*cost_ns * COST_STEP_SHARE).max(MIN_COST_STEP_NS);
+            *cost_ns += (duration_us as f32 * 1e3 / datagram_count as f32 - *cost_ns).clamp(-step_ns, step_ns);
+        }
+    }
+
     pub fn record_turn(&mut self, start_us: u64, end_us: u64, datagram_count: u64) {
         self.window_datagram_count += datagram_count;
         self.window_busy_us += end_us - start_us;
@@ -48,6 +68,10 @@ impl Pacing {
             return;
         }
         let datagrams_per_s = self.window_datagram_count * 1_000_000 / window_us;
+        let sent_per_s = std::mem::take(&mut self.window_sent_count) * 1_000_000 / window_us;
+        let rate = &mut self.cpu_load.datagrams_per_s;
+        // It rises at once and falls gradually, so that a pause of the clients frees no capacity.
+        *rate = ((datagrams_per_s + sent_per_s) as f32).max(*rate * (1.0 - UTILIZATION_WEIGHT as f32));
         let base_interval_us = match BUSY_TURN_INTERVAL_US * datagrams_per_s / FULL_COALESCING_DATAGRAMS_PER_S {
             ..MIN_TURN_INTERVAL_US => 0,
             interval_us => interval_us.min(BUSY_TURN_INTERVAL_US),
@@ -120,6 +144,18 @@ mod tests {
         assert!(!pacing.is_overloaded);
         assert!(!run_load(pacing, now_us, 50));
         assert_eq!((pacing.turn_interval_us, pacing.get_client_send_count()), (BUSY_TURN_INTERVAL_US, 48));
+    }
+
+    #[test]
+    fn the_cost_of_a_datagram_ignores_pauses_and_small_batches() {
+        let mut pacing = Pacing::default();
+        for index in 0..1000 {
+            pacing.record_send(40, if index % 5 == 0 { 100_000 } else { 480 });
+            pacing.record_send(4, 400);
+            run_turns(&mut pacing, index..index + 1, 500, 56);
+        }
+        let CpuLoad { datagram_cost_ns, datagrams_per_s } = pacing.cpu_load;
+        assert!(datagram_cost_ns == 12_000.0 && (99_000.0..=101_000.0).contains(&datagrams_per_s), "{pacing:?}");
     }
 
     #[test]

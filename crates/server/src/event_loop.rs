@@ -223,7 +223,9 @@ impl EventLoop {
     fn send_client_datagrams(&mut self, max_count: usize) -> bool {
         let queue = self.node.get_client_datagrams();
         queue.move_front(max_count.max(queue.len() / CLIENT_QUEUE_DIVISOR), &mut self.datagram_batch);
+        let (datagram_count, start_us) = (self.datagram_batch.len(), self.io.clock.get_time_us());
         self.metrics.client.send_and_record(&mut *self.io.client_socket, &mut self.datagram_batch);
+        self.pacing.record_send(datagram_count, self.io.clock.get_time_us() - start_us);
         !queue.is_empty()
     }
 
@@ -248,6 +250,7 @@ impl EventLoop {
         let was_overloaded = self.pacing.is_overloaded;
         self.pacing.record_turn(start_us, end_us, datagram_count);
         self.metrics.record_turn(end_us - start_us);
+        self.node.get_cluster().get_node_report().cpu_load = self.pacing.cpu_load;
         if self.pacing.is_overloaded != was_overloaded {
             self.node.get_cluster().set_overloaded(self.pacing.is_overloaded);
             tracing::warn!(is_overloaded = self.pacing.is_overloaded, "the event loop's overload state changed");

@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use framelog_cluster::{ApiError, ApiRequest, MoveRequest, RedundancyStatus, UnavailableReason};
+use framelog_cluster::{ApiError, ApiRequest, CpuLoad, MoveRequest, RedundancyStatus, UnavailableReason};
 use framelog_protocol::{Member, RoomId};
 
 use crate::harness::{Network, SETTINGS, build_create_request, get_node_index, unwrap_creation};
@@ -289,6 +289,20 @@ fn a_doubled_room_does_not_exchange_its_other_zone_for_a_third() {
             });
             assert_eq!(replacement.as_ref().map(get_node_index), expected_index);
         }
+    }
+}
+
+#[test]
+fn a_node_leads_no_more_waiting_rooms_than_its_measured_cpu_cost_allows() {
+    for (slow_node_count, expected_count) in [(3, 60), (1, 150)] {
+        let mut network = Network::new(13).with_servers(3);
+        for index in 0..slow_node_count {
+            // The twentieth room of 560 datagrams a second exceeds 80% of a core.
+            let cpu_load = CpuLoad { datagram_cost_ns: 73_000.0, datagrams_per_s: 0.0 };
+            network.call_node(index, |cluster, _, _| cluster.get_node_report().cpu_load = cpu_load);
+        }
+        assert_eq!(network.create_rooms(0, 150, 100), expected_count);
+        assert_eq!(network.count_led_rooms()[0], 20);
     }
 }
 

@@ -136,7 +136,7 @@ impl Node {
         if let Some(history) = room.get_history() {
             let other_count = room.get_connection_count().saturating_sub(history.get_seats().len());
             let spectator_count = if room.has_active_spectators() { other_count } else { 0 };
-            self.maintenance.visited_load.add_replica(history, spectator_count);
+            self.maintenance.visited_load.add_replica(history, room.get_replica().is_leader(), spectator_count);
         }
         self.context.monitor_contacts(room.get_replica());
         let replica = room.get_replica();
