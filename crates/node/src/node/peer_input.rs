@@ -32,7 +32,9 @@ impl Node {
         let Some(datagram) = self.context.transport.open(now_us, datagram)? else { return Ok(()) };
         let (local_id, sender) = (self.context.get_local().id, &datagram.sender);
         let (mut reader, mut target) = (Reader::new(datagram.messages), Some(local_id));
+        let mut datagram_result = Ok(());
         while !reader.is_empty() {
+            let mut result = Ok(());
             match (PeerMessage::decode(&mut reader)?, target) {
                 (PeerMessage::Heartbeat(heartbeat), ..) => {
                     let context = &mut self.context;
@@ -51,10 +53,10 @@ impl Node {
                     target = (member_id.node_id == local_id.node_id).then_some(member_id)
                 }
                 (PeerMessage::AppendBatch(bytes), Some(target)) if target == local_id => {
-                    self.handle_append_batch(now_us, sender, bytes)?
+                    result = self.handle_append_batch(now_us, sender, bytes)
                 }
                 (PeerMessage::BatchAcknowledgement(bytes), Some(target)) if target == local_id => {
-                    self.handle_batch_acknowledgement(now_us, sender.id, bytes)?
+                    result = self.handle_batch_acknowledgement(now_us, sender.id, bytes)
                 }
                 (PeerMessage::Log(room_id, bytes), Some(target)) => {
                     self.handle_log_message(
@@ -64,26 +66,31 @@ impl Node {
                     );
                 }
                 (PeerMessage::Room(room_id, bytes), Some(_)) => {
-                    self.handle_room_message(now_us, room_id, sender, bytes)?
+                    result = self.handle_room_message(now_us, room_id, sender, bytes)
                 }
                 (PeerMessage::History(room_id, bytes), Some(_)) => {
                     let (history, mut host) = self.split_history();
-                    history.handle_message(room_id, sender, bytes, &mut host)?
+                    result = history.handle_message(room_id, sender, bytes, &mut host)
                 }
                 (PeerMessage::Repair(bytes), Some(target)) if target == local_id => {
-                    let message = RepairMessage::decode(&mut Reader::new(bytes))?;
-                    self.run_manager(|manager, view, cluster| manager.handle_message(view, cluster, sender, message));
+                    result = RepairMessage::decode(&mut Reader::new(bytes)).map(|message| {
+                        self.run_manager(|manager, view, cluster| {
+                            manager.handle_message(view, cluster, sender, message)
+                        })
+                    });
                 }
                 (PeerMessage::Hello(datagram), _) => self.handle_forwarded_hello(sender, datagram),
                 (PeerMessage::Cluster(bytes), _) => {
                     let (cluster, mut host) = self.split_cluster();
                     cluster.handle_message(now_us, &mut host, sender, bytes);
                 }
-                // The message is for another node or boot, or only for the transport.
+                // The message is for another node or boot, only for the transport, or of a later release.
                 _ => {}
             }
+            // A component may not know an inner kind of a later release. That must not cost the messages after it.
+            datagram_result = datagram_result.and(result);
         }
-        Ok(())
+        Ok(datagram_result?)
     }
 
     fn handle_append_batch(&mut self, now_us: u64, sender: &Member, bytes: &[u8]) -> Result<(), DecodeError> {

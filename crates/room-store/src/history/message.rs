@@ -18,7 +18,7 @@ pub(super) struct Request {
     pub end_hash: u64,
     /// The fragments that earlier requests have brought.
     pub receipt: Receipt,
-    /// The size of the run. It is a trailing field, which `c8de75d` neither sends nor reads.
+    /// The size of the run.
     pub run_bytes: usize,
 }
 
@@ -69,7 +69,7 @@ impl<'a> HistoryMessage<'a> {
                 end: decode_run_end(reader)?,
                 end_hash: reader.read_u64()?,
                 receipt: Receipt::decode(reader)?,
-                run_bytes: (reader.read_u32().unwrap_or(0) as usize).clamp(BULK_RUN_BYTES, MAX_FETCHED_RUN_BYTES),
+                run_bytes: (reader.read_u32()? as usize).clamp(BULK_RUN_BYTES, MAX_FETCHED_RUN_BYTES),
             }),
             FRAGMENT => Self::Response { end: decode_run_end(reader)?, fragment: Some(Fragment::decode(reader)?) },
             REFUSAL => Self::Response { end: decode_run_end(reader)?, fragment: None },
