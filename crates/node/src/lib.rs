@@ -1,8 +1,9 @@
 //! The state machine of one server thread: its rooms, its links to peers, its WAL batches and its part in the
-//! cluster. No I/O: the server and the simulator both drive it through `handle_*` and `poll_*`.
+//! cluster. No I/O: the server, the simulator and the tests run it with a [`Driver`].
 
 mod cluster_host;
 mod context;
+mod driver;
 mod failure;
 mod fair_budget;
 mod history_host;
@@ -16,6 +17,7 @@ mod scheduler;
 mod tick_phases;
 mod token_bucket;
 
+pub use driver::{Driver, Exit, Io, NextTurn, Step};
 pub use failure::NodeFailure;
 pub use framelog_replica_manager::{DrainError, ReadinessBlocker, ReadinessError};
 pub use framelog_room::Stage;

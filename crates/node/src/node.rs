@@ -54,8 +54,7 @@ pub struct NodeConfig {
 
 /// One server thread. `now_us` is monotonic in every call.
 ///
-/// In each turn a driver hands over peer datagrams, completed syncs and client datagrams, calls [`Node::advance`],
-/// sends both datagram queues, submits a WAL batch, and starts the next file job.
+/// A [`Driver`](crate::Driver) makes the calls of each turn.
 pub struct Node {
     context: Context,
     rooms: RoomTable,

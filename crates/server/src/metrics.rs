@@ -66,10 +66,6 @@ impl Default for LoopMetrics {
 }
 
 impl LoopMetrics {
-    pub fn count_received_datagrams(&self) -> u64 {
-        self.client.received_datagrams + self.peer.received_datagrams
-    }
-
     pub fn record_turn(&self, duration_us: u64) {
         self.turn_duration.observe(duration_us as f64 / 1e6);
     }

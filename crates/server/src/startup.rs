@@ -14,7 +14,7 @@ use rand::{TryRngCore, rngs::OsRng};
 use tokio::sync::mpsc;
 
 use crate::data_directory::DataDirectory;
-use crate::event_loop::{Clock, EventLoop, LoopIo};
+use crate::event_loop::{Clock, LoopIo, run_event_loop};
 use crate::full_disk::retry_while_disk_is_full;
 use crate::marker_file::MarkerDirectory;
 use crate::metrics::DiskMetrics;
@@ -156,7 +156,7 @@ impl ServerContext {
         let clock = self.clock.clone();
         let io = LoopIo { clock, client_socket, peer_socket, wal, file_jobs, commands, notifier };
         handle.set_restoring(false);
-        let result = EventLoop::new(node, io).run(|node| {
+        let result = run_event_loop(node, io, |node| {
             if let Err(error) = self.data_directory.write_drain_marker(thread_index, node.get_boot_id()) {
                 tracing::warn!(%error, "cannot record the drain, so a start with fewer --threads may be refused");
             }

@@ -2,7 +2,7 @@
 //! results.
 
 mod callgrind;
-mod driver;
+mod measured_node;
 mod recording;
 mod replay;
 mod stages;

@@ -5,14 +5,14 @@ use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
 use framelog_cluster::ApiRequest;
+use framelog_node::NextTurn;
 use framelog_population::{Population, PopulationConfig, PopulationIo, SocketId};
 use framelog_protocol::DatagramQueue;
 use framelog_record::Recorder;
 use framelog_scenario::Scenario;
 use rustc_hash::FxHashMap;
 
-use crate::driver::{CLIENT_PORT, Driver, PEER_PORT, TurnInput, get_node_address};
-use crate::stages::StageMeter;
+use crate::measured_node::{CLIENT_PORT, MeasuredNode, PEER_PORT, TurnInput, get_node_address};
 
 /// The resolution of virtual time.
 const STEP_US: u64 = 50;
@@ -20,11 +20,9 @@ const STEP_US: u64 = 50;
 const BOOT_DURATION_US: u64 = 3_000_000;
 /// The time after the warm-up in which the last rooms start, and their followers stop serving the joining players.
 const SETTLE_DURATION_S: u8 = 3;
-/// The pace of a loaded event loop: its reads of the client socket, its turns while it has datagrams left to send, and
-/// its WAL batches.
-const CLIENT_READ_INTERVAL_US: u64 = 1000;
+/// The time until the next turn of a node that waits for an event, and of one that has datagrams left to send.
+const IDLE_TURN_INTERVAL_US: u64 = 1000;
 const BACKLOG_TURN_INTERVAL_US: u64 = 250;
-const WAL_BATCH_INTERVAL_US: u64 = 2500;
 const SYNC_DURATION_US: u64 = 300;
 const PEER_LATENCY_US: u64 = 250;
 const CLIENT_NETWORK: u32 = 1 << 30;
@@ -75,7 +73,7 @@ pub struct Recording {
 
 /// A node with its socket buffers and its disk.
 struct Server {
-    driver: Driver,
+    node: MeasuredNode,
     turns: Vec<TurnInput>,
     /// Each with its arrival time and source.
     peer_datagrams: VecDeque<(u64, SocketAddr, Vec<u8>)>,
@@ -84,8 +82,6 @@ struct Server {
     /// The completion time and the sequence of the sync in progress.
     pending_sync: Option<(u64, u64)>,
     next_turn_us: u64,
-    next_client_read_us: u64,
-    next_wal_batch_us: u64,
 }
 
 impl Server {
@@ -96,12 +92,9 @@ impl Server {
         for (_, source, datagram) in self.peer_datagrams.drain(..arrived_count) {
             input.peer_datagrams.push(source, &datagram);
         }
-        if now_us >= self.next_client_read_us {
-            input.client_datagrams = Some(std::mem::take(&mut self.client_datagrams));
-            self.next_client_read_us = now_us + CLIENT_READ_INTERVAL_US;
-        }
+        input.client_datagrams = std::mem::take(&mut self.client_datagrams);
         input.synced_sequence = self.pending_sync.take_if(|sync| sync.0 <= now_us).map(|(_, sequence)| sequence);
-        input.is_wal_batch_due = self.pending_sync.is_none() && now_us >= self.next_wal_batch_us;
+        input.is_disk_idle = self.pending_sync.is_none();
         input
     }
 }
@@ -122,15 +115,13 @@ impl Network {
         for index in 0..server_count {
             network.server_indices.extend([CLIENT_PORT, PEER_PORT].map(|port| (get_node_address(index, port), index)));
             network.servers.push(Server {
-                driver: Driver::new(index, room_capacity),
+                node: MeasuredNode::new(index, room_capacity),
                 turns: Vec::new(),
                 peer_datagrams: VecDeque::new(),
                 client_datagrams: DatagramQueue::default(),
                 api_requests: Vec::new(),
                 pending_sync: None,
-                next_turn_us: CLIENT_READ_INTERVAL_US * index as u64 / server_count as u64,
-                next_client_read_us: 0,
-                next_wal_batch_us: 0,
+                next_turn_us: IDLE_TURN_INTERVAL_US * index as u64 / server_count as u64,
             });
         }
         network
@@ -152,17 +143,17 @@ impl Network {
     fn run_turn(&mut self, now_us: u64, index: usize, population: &mut Population) {
         let (server, scenario_us) = (&mut self.servers[index], now_us.saturating_sub(BOOT_DURATION_US));
         let input = server.take_turn_input(now_us);
-        server.driver.run_turn(&input, &mut StageMeter::default());
-        input.client_datagrams.iter().for_each(|datagrams| self.traffic.from_players.add_datagrams(datagrams));
+        server.next_turn_us = match server.node.run_turn(&input).0 {
+            NextTurn::Now => now_us + BACKLOG_TURN_INTERVAL_US,
+            NextTurn::At(time_us) => time_us,
+            NextTurn::OnEvent { .. } => now_us + IDLE_TURN_INTERVAL_US,
+            NextTurn::Never(exit) => panic!("node {index} has ended: {exit:?}"),
+        };
+        self.traffic.from_players.add_datagrams(&input.client_datagrams);
         server.turns.push(input);
-        server.next_turn_us = server.next_client_read_us;
-        if !server.driver.node.get_client_datagrams().is_empty() {
-            server.next_turn_us = now_us + BACKLOG_TURN_INTERVAL_US;
-        }
-        let output = std::mem::take(&mut server.driver.output);
+        let output = std::mem::take(server.node.get_output_mut());
         if let Some(sequence) = output.wal_sequence {
             server.pending_sync = Some((now_us + SYNC_DURATION_US, sequence));
-            server.next_wal_batch_us = now_us + WAL_BATCH_INTERVAL_US;
             self.traffic.wal.add_message(&output.wal_batch);
         }
         self.traffic.between_peers.add_datagrams(&output.peer_datagrams);
@@ -226,7 +217,7 @@ pub fn record_scenario(mut scenario: Scenario) -> Recording {
     let warmup_end_us = BOOT_DURATION_US + scenario.get_warmup_end_us() + u64::from(SETTLE_DURATION_S) * 1_000_000;
     network.run_steps(&mut population, 0..warmup_end_us);
     let finish_phase =
-        |server: &mut Server| (std::mem::take(&mut server.turns), server.driver.node.get_metrics().room_counters);
+        |server: &mut Server| (std::mem::take(&mut server.turns), server.node.node.get_metrics().room_counters);
     let warmups: Vec<_> = network.servers.iter_mut().map(finish_phase).collect();
     network.traffic = Traffic::default();
     network.run_steps(&mut population, warmup_end_us..BOOT_DURATION_US + scenario.get_measurement_end_us());
@@ -238,7 +229,7 @@ pub fn record_scenario(mut scenario: Scenario) -> Recording {
             room_capacity,
             warmup_turns,
             measured_turns,
-            output_hash: server.driver.output_hash,
+            output_hash: server.node.output_hash,
             frame_count: counters.sequenced_frame_total - start_counters.sequenced_frame_total,
             late_input_count: counters.late_input_total - start_counters.late_input_total,
         });

@@ -40,17 +40,11 @@ pub fn exclude_nested_stages(mut costs: [f64; STAGE_COUNT]) -> [f64; STAGE_COUNT
 
 pub type StageDurations = [Duration; STAGE_COUNT];
 
-#[derive(Default)]
-pub struct StageMeter {
-    pub durations: StageDurations,
-}
-
-impl StageMeter {
-    pub fn measure_stage(&mut self, stage: Stage, mut run: impl FnMut(&mut Self)) {
-        let start = Instant::now();
-        STAGE_FUNCTIONS[stage as usize].1(&mut || run(self));
-        self.durations[stage as usize] += start.elapsed();
-    }
+/// Calls `run` through the function of `stage`, and returns its duration.
+pub fn measure_stage(stage: Stage, run: &mut dyn FnMut()) -> Duration {
+    let start = Instant::now();
+    STAGE_FUNCTIONS[stage as usize].1(run);
+    start.elapsed()
 }
 
 type StageFunction = fn(&mut dyn FnMut());

@@ -68,11 +68,11 @@ impl Node {
 
     /// Runs due timers and everything that the handlers have made due.
     pub fn advance(&mut self, now_us: u64) {
-        self.advance_with(now_us, |_, run_stage| run_stage());
+        self.advance_with(now_us, |_, run_stage| _ = run_stage());
     }
 
-    /// Like [`Node::advance`], for a profiler: `wrap_stage` must call the function that runs each stage.
-    pub fn advance_with(&mut self, now_us: u64, mut wrap_stage: impl FnMut(Stage, &mut dyn FnMut())) {
+    /// Like [`Node::advance`]. `wrap_stage` must call the function that runs each stage, which returns its room count.
+    pub(crate) fn advance_with(&mut self, now_us: u64, mut wrap_stage: impl FnMut(Stage, &mut dyn FnMut() -> usize)) {
         self.begin_call(now_us);
         let context = &mut self.context;
         if context.transport.is_rolled_back() {
@@ -113,8 +113,8 @@ impl Node {
     }
 
     /// Runs `stage` in the rooms that are queued for it. `delivered_count` accumulates the datagrams that this turn's
-    /// deliveries have queued.
-    fn run_stage(&mut self, stage: Stage, delivered_count: &mut usize) {
+    /// deliveries have queued. Returns the number of rooms.
+    fn run_stage(&mut self, stage: Stage, delivered_count: &mut usize) -> usize {
         // Each arm gets its own copy of the loop, without the other stages' branches.
         match stage {
             Stage::Timeout => self.run_queued_rooms(Stage::Timeout, delivered_count),
@@ -126,8 +126,8 @@ impl Node {
     }
 
     #[inline(always)]
-    fn run_queued_rooms(&mut self, stage: Stage, delivered_count: &mut usize) {
-        let (now_us, mut prefetched_count) = (self.context.now_us, 0);
+    fn run_queued_rooms(&mut self, stage: Stage, delivered_count: &mut usize) -> usize {
+        let (now_us, mut prefetched_count, mut room_count) = (self.context.now_us, 0, 0);
         while self.can_run_stage(stage, *delivered_count) {
             if prefetched_count == 0 {
                 let indices = self.rooms.scheduler.get_queue(stage).iter().copied().take(PREFETCH_BATCH_COUNT);
@@ -137,7 +137,7 @@ impl Node {
                     self.context.wal.load_short_ids(self.rooms.get_room_ids(indices));
                 }
             }
-            prefetched_count -= 1;
+            (prefetched_count, room_count) = (prefetched_count - 1, room_count + 1);
             let index = self.rooms.scheduler.pop_room(stage).expect("the queue is not empty");
             let queued_count = self.context.client_datagrams.len();
             self.rooms.update_room(
@@ -152,6 +152,7 @@ impl Node {
                 _ => {}
             }
         }
+        room_count
     }
 
     #[inline]
