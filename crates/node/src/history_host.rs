@@ -4,9 +4,9 @@ use framelog_file_queue::FileQueue;
 use framelog_peer::{FailureDetector, PeerMessage};
 use framelog_protocol::{Member, MemberId, RoomId};
 use framelog_replica_manager::RepairMessage;
-use framelog_replication::Tombstone;
+use framelog_replication::{Replica, Tombstone};
 use framelog_room::Room;
-use framelog_room_store::PrefixUpdate;
+use framelog_room_store::{PrefixUpdate, StepOutcome};
 use rand::Rng;
 
 use crate::context::Context;
@@ -52,8 +52,14 @@ impl framelog_room_store::HistoryHost for HistoryHost<'_> {
         self.context.send_message(recipient, PeerMessage::History(room_id, bytes));
     }
 
-    fn report_prefix_progress(&mut self, room_id: RoomId, leader: &Member, missing_count: u32) {
-        self.context.send_repair_message(leader, RepairMessage::PrefixProgress { room_id, missing_count });
+    fn report_prefix_step(&mut self, room_id: RoomId, outcome: StepOutcome) {
+        let replica = self.rooms.find_room(room_id).map(Room::get_replica).filter(|replica| !replica.is_leader());
+        let Some(leader) = replica.and_then(Replica::get_leader) else { return };
+        let message = match outcome {
+            StepOutcome::Stored { missing_count } => RepairMessage::PrefixProgress { room_id, missing_count },
+            StepOutcome::WriteFailed => RepairMessage::PrefixFailure { room_id },
+        };
+        self.context.send_repair_message(leader, message);
     }
 
     fn take_upload_budget(&mut self, byte_count: usize) -> bool {

@@ -39,6 +39,10 @@ impl ReplicaManager {
             RepairMessage::DrainConfirmation { room_id } => {
                 self.redundancy.add_drain_confirmation(now_us, sender.id, room_id)
             }
+            RepairMessage::DrainPostponement => self.redundancy.remove_drain_confirmations(sender.id),
+            RepairMessage::PrefixFailure { room_id } => {
+                self.repair.replacements.handle_prefix_failure(room_id, sender.id)
+            }
             RepairMessage::ReservationRequest(request) => {
                 let can_lead = |cluster: &Cluster, cost| self.balance.can_lead_returning_rooms(view, cluster, cost);
                 let mut environment = Environment::new(view, cluster, &self.redundancy);

@@ -14,6 +14,8 @@ const DRAIN_CONFIRMATION: u8 = 5;
 const PREFIX_PROGRESS: u8 = 6;
 const READINESS_REPLY: u8 = 7;
 const UNREACHED_REPLICA: u8 = 8;
+const DRAIN_POSTPONEMENT: u8 = 9;
+const PREFIX_FAILURE: u8 = 10;
 
 /// A leader's question whether the recipient can take a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -96,10 +98,16 @@ pub enum RepairMessage {
     DrainConfirmation {
         room_id: RoomId,
     },
-    /// The sender is the recipient's learner, and has stored its prefix except for `missing_count` entries.
+    /// The sender is moving a replica of the recipient, which voids its confirmations.
+    DrainPostponement,
+    /// The sender follows the recipient, and has stored its prefix except for `missing_count` entries.
     PrefixProgress {
         room_id: RoomId,
         missing_count: u32,
+    },
+    /// The sender follows the recipient, and has failed to write a part of its prefix.
+    PrefixFailure {
+        room_id: RoomId,
     },
     /// The sender hears none of the players who play in this room.
     UnreachedReplica {
@@ -151,6 +159,11 @@ impl RepairMessage {
                 writer.write_u8(DRAIN_CONFIRMATION);
                 writer.write_u64(room_id.0);
             }
+            Self::DrainPostponement => writer.write_u8(DRAIN_POSTPONEMENT),
+            Self::PrefixFailure { room_id } => {
+                writer.write_u8(PREFIX_FAILURE);
+                writer.write_u64(room_id.0);
+            }
             Self::UnreachedReplica { room_id } => {
                 writer.write_u8(UNREACHED_REPLICA);
                 writer.write_u64(room_id.0);
@@ -183,6 +196,8 @@ impl RepairMessage {
                 Self::ReadinessConfirmation { is_complete: !reader.is_empty() && reader.read_bool()? }
             }
             DRAIN_CONFIRMATION => Self::DrainConfirmation { room_id: RoomId(reader.read_u64()?) },
+            DRAIN_POSTPONEMENT => Self::DrainPostponement,
+            PREFIX_FAILURE => Self::PrefixFailure { room_id: RoomId(reader.read_u64()?) },
             UNREACHED_REPLICA => Self::UnreachedReplica { room_id: RoomId(reader.read_u64()?) },
             PREFIX_PROGRESS => {
                 Self::PrefixProgress { room_id: RoomId(reader.read_u64()?), missing_count: reader.read_u32()? }

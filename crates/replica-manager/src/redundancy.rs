@@ -60,6 +60,10 @@ impl Redundancy {
         self.drain_confirmations.insert((leader_id, room_id), now_us + REPORT_LIFETIME_US);
     }
 
+    pub fn remove_drain_confirmations(&mut self, leader_id: MemberId) {
+        self.drain_confirmations.retain(|(sender_id, _), _| *sender_id != leader_id);
+    }
+
     /// Returns why the copy of `voter_id` does not count. This node must lead the room.
     pub fn find_defect(&self, view: NodeView, summary: RoomSummary, voter_id: MemberId) -> Option<CopyDefect> {
         self.find_defect_without(view, summary, voter_id, None)
@@ -164,8 +168,13 @@ impl Redundancy {
             let is_voter =
                 |summary: &RoomSummary| summary.is_live_and_led() && summary.get_replica().is_voter(peer.member.id);
             let iter_rooms = || view.iter_rooms().filter(is_voter);
-            // While some rooms move, the others may be queued for a move.
-            if peer.condition.is_draining && !iter_rooms().any(|summary| is_moving(summary.room_id)) {
+            if !peer.condition.is_draining {
+                continue;
+            }
+            // While some rooms move, the others may be queued for a move. Only a leader knows of a learner.
+            if iter_rooms().any(|summary| is_moving(summary.room_id)) {
+                messages.push((peer.member, RepairMessage::DrainPostponement));
+            } else {
                 let room_ids = iter_rooms()
                     .filter(|summary| self.is_dispensable(view, *summary, peer.member.id))
                     .map(|summary| summary.room_id);

@@ -22,7 +22,7 @@ use framelog_replication::{Log, PrefixStatus, Replica};
 use self::cache::Cache;
 use self::files::{FileId, HistoryFiles};
 use self::flush::Flusher;
-pub use self::host::{HistoryHost, PrefixUpdate};
+pub use self::host::{HistoryHost, PrefixUpdate, StepOutcome};
 use self::message::HistoryMessage;
 use self::removed_tail::RemovedTail;
 use self::repair::PrefixRepair;

@@ -10,6 +10,6 @@ mod wal_batches;
 mod wal_format;
 mod wal_rooms;
 
-pub use history::{HistoryConfig, HistoryCounters, HistoryHost, HistoryStore, PrefixUpdate};
+pub use history::{HistoryConfig, HistoryCounters, HistoryHost, HistoryStore, PrefixUpdate, StepOutcome};
 pub use wal_batches::{WalBatches, count_c8de75d_boots};
 pub use wal_rooms::WalRooms;

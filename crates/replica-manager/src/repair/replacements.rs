@@ -3,7 +3,7 @@
 //! Hundreds of leaders choose from the same load reports at once, so only the chosen node can keep its limit. A node
 //! that refuses, does not answer or does not catch up is excluded for a while, and the leader chooses another.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use framelog_cluster::{Cluster, ReplicaPriority};
 use framelog_peer::Peer;
@@ -85,6 +85,8 @@ enum ExclusionScope {
 pub(crate) struct Replacements {
     requests: BTreeMap<RoomId, PendingRequest>,
     learners: BTreeMap<RoomId, LearnerProgress>,
+    /// The voters of led rooms whose latest write of the prefix has failed.
+    prefix_failures: BTreeSet<(RoomId, MemberId)>,
     /// The values are expiry times. A restart does not end an exclusion.
     exclusions: FxHashMap<(NodeId, ExclusionScope), u64>,
     /// The cost and the expiry of the replicas that this node has agreed to take.
@@ -118,7 +120,16 @@ impl Replacements {
         self.learners.entry(room_id).or_insert(LearnerProgress::new(now_us, learner_id));
     }
 
+    pub fn handle_prefix_failure(&mut self, room_id: RoomId, sender_id: MemberId) {
+        self.prefix_failures.insert((room_id, sender_id));
+    }
+
+    pub fn has_prefix_failure(&self, room_id: RoomId, voter_id: MemberId) -> bool {
+        self.prefix_failures.contains(&(room_id, voter_id))
+    }
+
     pub fn handle_prefix_progress(&mut self, now_us: u64, room_id: RoomId, sender_id: MemberId, missing_count: u32) {
+        self.prefix_failures.remove(&(room_id, sender_id));
         if let Some(progress) = self.learners.get_mut(&room_id).filter(|progress| progress.learner_id == sender_id) {
             progress.record_missing_count(now_us, missing_count);
         }
@@ -183,6 +194,13 @@ impl Replacements {
                 *expiry_us = now_us;
             }
             is_kept
+        });
+        // Only a leader with the prefix can give it to a replacement.
+        self.prefix_failures.retain(|&(room_id, voter_id)| {
+            let replica = view.find_led_room(room_id).map(RoomSummary::get_replica);
+            replica.is_some_and(|replica| {
+                replica.has_prefix() && replica.is_voter(voter_id) && !replica.has_peer_prefix(voter_id)
+            })
         });
         for room_id in Vec::from_iter(self.learners.keys().copied()) {
             self.check_learner(environment, room_id);

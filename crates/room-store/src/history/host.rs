@@ -27,13 +27,22 @@ pub trait HistoryHost {
     /// Sends `bytes` to [`HistoryStore::handle_message`](crate::HistoryStore::handle_message) of `recipient`.
     fn send_message(&mut self, room_id: RoomId, recipient: &Member, bytes: &[u8]);
 
-    /// Tells `leader` that the local learner has stored its prefix except for `missing_count` entries.
-    fn report_prefix_progress(&mut self, room_id: RoomId, leader: &Member, missing_count: u32);
+    /// Tells the room's leader, if that is another node, the outcome of a step of the local prefix repair.
+    fn report_prefix_step(&mut self, room_id: RoomId, outcome: StepOutcome);
 
     /// Returns whether `byte_count` of a prefix may be sent to a peer now.
     fn take_upload_budget(&mut self, byte_count: usize) -> bool;
 
     fn get_random(&mut self) -> u64;
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum StepOutcome {
+    /// The prefix is in the files, except for `missing_count` entries.
+    Stored {
+        missing_count: u32,
+    },
+    WriteFailed,
 }
 
 /// A change to what a replica knows of the entries in its history files.

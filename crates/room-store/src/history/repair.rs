@@ -14,7 +14,7 @@ use framelog_replication::{EntryRun, Fragment, PrefixStatus, Reassembly};
 use super::files::{FileId, SYNC_COUNT, may_have_discarded_writes};
 use super::message::{HistoryMessage, Request};
 use super::retired::OFFER_LIFETIME_US;
-use super::{BULK_RUN_BYTES, Environment, MAX_FETCHED_RUN_BYTES, PrefixUpdate};
+use super::{BULK_RUN_BYTES, Environment, MAX_FETCHED_RUN_BYTES, PrefixUpdate, StepOutcome};
 
 /// The steps in progress. It bounds what all other nodes together have in flight to this one's socket.
 const MAX_STEP_COUNT: usize = 4;
@@ -184,13 +184,14 @@ impl Repair {
             Step::Writing(mut task) => match task.take_result() {
                 None => Step::Writing(task),
                 Some(Ok(run)) => self.finish_step(&run, environment),
-                Some(Err(error)) if may_have_discarded_writes(&error) => {
-                    environment.report_damage(self.id, &error);
-                    Step::Stopped
-                }
                 Some(Err(error)) => {
-                    tracing::warn!(room = %self.id.room_id, %error, "cannot store fetched entries in a history file");
-                    environment.counters.error_total += 1;
+                    if may_have_discarded_writes(&error) {
+                        environment.report_damage(self.id, &error);
+                    } else {
+                        tracing::warn!(room = %self.id.room_id, %error, "cannot store fetched entries in a history file");
+                        environment.counters.error_total += 1;
+                    }
+                    environment.host.report_prefix_step(self.id.room_id, StepOutcome::WriteFailed);
                     Step::Stopped
                 }
             },
@@ -299,11 +300,7 @@ impl Repair {
     fn finish_step(&mut self, run: &EntryRun, environment: &mut Environment) -> Step {
         self.failed_sources.iter_mut().for_each(|(_, has_refused)| *has_refused = false);
         environment.host.update_prefix(self.id.room_id, PrefixUpdate::Verified(run));
-        let (room_id, local_id) = (self.id.room_id, environment.host.get_local_id());
-        let learner = environment.find_replica(room_id).filter(|replica| !replica.is_voter(local_id));
-        if let Some(&leader) = learner.and_then(|learner| learner.get_leader()) {
-            environment.host.report_prefix_progress(room_id, &leader, run.get_start());
-        }
+        environment.host.report_prefix_step(self.id.room_id, StepOutcome::Stored { missing_count: run.get_start() });
         Step::Finished
     }
 }
