@@ -11,8 +11,8 @@ pub trait Host {
 
     fn get_file_queue(&mut self) -> &mut FileQueue;
 
-    /// Returns the entries of an ended room from 0 to its end, or `None` if the local replica lacks any of them.
-    fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream>;
+    /// Returns the room of a record and its entries from 0 on, or `None` if the local replica lacks any of them.
+    fn open_entry_stream(&self, record_id: RoomId) -> Option<(RoomId, ChunkStream)>;
 
     /// Returns whether the local node has a replica of the room, in any state.
     fn has_replica(&self, room_id: RoomId) -> bool;

@@ -43,8 +43,9 @@ pub(crate) struct Reader {
 
 /// Returns the replay of a room whose record is not stored, if it is small enough to be encoded again for each block.
 pub(crate) fn open_unstored_replay(host: &dyn Host, room_id: RoomId) -> Option<ChunkStream> {
-    let entries = host.open_entry_stream(room_id).filter(|entries| entries.get_byte_count() <= CHUNK_BYTES)?;
-    Some(open_replay_stream(room_id, entries))
+    host.open_entry_stream(room_id)
+        .filter(|(_, entries)| entries.get_byte_count() <= CHUNK_BYTES)
+        .map(open_replay_stream)
 }
 
 impl Reader {

@@ -133,8 +133,7 @@ impl WriteQueue {
         {
             let Some(header) = self.headers.get(&room_id) else { continue };
             let stored = store.get_intact_record(room_id).map(|record| record.open_stream(store.get_directory()));
-            if let Some(replay) = stored.or_else(|| Some(open_replay_stream(room_id, host.open_entry_stream(room_id)?)))
-            {
+            if let Some(replay) = stored.or_else(|| host.open_entry_stream(room_id).map(open_replay_stream)) {
                 byte_count += replay.get_byte_count();
                 batch.push_record(header.clone(), replay);
                 room_ids.push(room_id);

@@ -42,6 +42,8 @@ pub enum ApiRequest {
     CreateSeatToken { room_id: RoomId, seat: usize, is_backfill: bool },
     /// Answered with [`ApiResponse::ReplayChunk`]: the bytes of the replay file from `offset`.
     ReadReplay { room_id: RoomId, offset: u64 },
+    /// Like [`Self::ReadReplay`], for the longest committed prefix of a lost room.
+    ReadPartialReplay { room_id: RoomId, offset: u64 },
     /// Answered with [`ApiResponse::Status`].
     GetStatus,
     /// Like [`Self::GetStatus`] without [`ClusterStatus::nodes`], for which every node would be asked.
@@ -120,6 +122,15 @@ pub enum ApiError {
     /// HTTP 409.
     #[error("the room has not ended, so it has no replay yet")]
     RoomNotEnded,
+    /// HTTP 410.
+    #[error(
+        "the match is lost and has no result, because too few of its servers' disks have its log; its confirmed frames \
+         are at /v1/rooms/{room_id}/partial-replay"
+    )]
+    RoomLost { room_id: RoomId },
+    /// HTTP 409.
+    #[error("the room is not lost, so it has no partial replay")]
+    RoomNotLost,
     /// HTTP 409 or 429.
     #[error(transparent)]
     Control(#[from] ControlError),
@@ -227,6 +238,8 @@ pub enum RoomLocation {
     Nodes(Vec<ServerAddress>),
     /// The room has ended, and no node has a replica any more.
     Archived,
+    /// No recovery can continue the room.
+    Lost,
 }
 
 impl RoomInfo {

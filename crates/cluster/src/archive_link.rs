@@ -10,6 +10,7 @@ use framelog_fs::FileSystem;
 use framelog_protocol::{Member, NodeId, RoomId};
 
 use crate::archived_result::{decode_result, encode_result};
+use crate::lost_rooms::{is_partial_replay, iter_related_ids};
 use crate::message::{Caller, Context, Message, REPLAY_PIECE_BYTES, Reply};
 use crate::migration::result_v1_to_v2::upgrade_result;
 use crate::state::State;
@@ -41,12 +42,16 @@ impl framelog_archive::Host for Context<'_> {
         self.host.get_file_queue()
     }
 
-    fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream> {
-        self.host.open_entry_stream(room_id)
+    fn open_entry_stream(&self, record_id: RoomId) -> Option<(RoomId, ChunkStream)> {
+        let open_prefix = |room_id| Some((room_id, self.host.open_committed_stream(room_id)?));
+        match self.host.has_replica(record_id) {
+            true => Some((record_id, self.host.open_entry_stream(record_id)?)),
+            false => iter_related_ids(record_id).find_map(open_prefix),
+        }
     }
 
     fn has_replica(&self, room_id: RoomId) -> bool {
-        self.host.has_replica(room_id)
+        self.host.has_replica(room_id) || iter_related_ids(room_id).any(|id| self.host.has_replica(id))
     }
 
     fn has_spare_capacity(&self) -> bool {
@@ -76,11 +81,13 @@ impl State {
 
     /// Enters a record that did not end on this run into the feed, and has it published until its retention ends.
     fn index_archived_room(&mut self, room_id: RoomId) {
-        self.result_log.append_copy(&self.archive, room_id);
+        if !is_partial_replay(&self.archive, room_id) {
+            self.result_log.append_copy(&self.archive, room_id);
+        }
         self.schedule_publication(room_id);
     }
 
-    fn schedule_publication(&mut self, room_id: RoomId) {
+    pub fn schedule_publication(&mut self, room_id: RoomId) {
         let expiry_us = self.now_us + self.archive.get_lifetime_us(room_id).unwrap_or(0);
         self.local_rooms.insert_ended_room(room_id, expiry_us);
     }
@@ -116,7 +123,8 @@ impl State {
 
     /// Returns `None` if the archive lacks the room.
     pub fn describe_archived_room(&self, context: &Context, room_id: RoomId) -> Option<Reply> {
-        let Some(mut info) = decode_result(self.archive.get_result(room_id)?) else { return Some(Reply::Unreadable) };
+        let result = self.archive.get_result(room_id).filter(|_| !is_partial_replay(&self.archive, room_id))?;
+        let Some(mut info) = decode_result(result) else { return Some(Reply::Unreadable) };
         // A search takes these members for a replica that has the end, and keeps the leaderless ones until that tells them.
         if let Some(room) = context.host.get_room(room_id).filter(|_| !context.host.lacks_leader_and_end(room_id)) {
             (info.leader, info.replicas) = (room.leader, room.replicas);

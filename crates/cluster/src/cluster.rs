@@ -40,6 +40,8 @@ pub struct ClusterMetrics {
     pub under_replicated_replay_count: usize,
     /// Rooms of which the local node was the first leader.
     pub created_room_total: u64,
+    /// The lost rooms whose first partial replay this node has stored.
+    pub lost_room_total: u64,
     /// Creation requests that the local node coordinated and refused.
     pub refused_room_total: u64,
     pub archive_error_total: u64,
@@ -401,6 +403,7 @@ impl Cluster {
             archived_room_count: archive.record_count,
             under_replicated_replay_count: archive.under_replicated_count,
             created_room_total: state.created_room_total,
+            lost_room_total: state.lost_rooms.lost_room_total,
             refused_room_total: state.refused_room_total,
             archive_error_total: archive.error_total,
             archive_progress_total: archive.handover_progress_total,
@@ -503,6 +506,7 @@ impl State {
                 (room_id, QueryKind::Control(ControlRequest::SeatToken { seat, is_backfill }))
             }
             ApiRequest::ReadReplay { room_id, offset } => (room_id, QueryKind::Replay { offset }),
+            ApiRequest::ReadPartialReplay { room_id, offset } => (room_id, QueryKind::PartialReplay { offset }),
             ApiRequest::CreateSpectatorToken { delay_ms, .. } if delay_ms > MAX_SPECTATOR_DELAY_MS => {
                 let message = format!("delay_ms must be at most {MAX_SPECTATOR_DELAY_MS}, but is {delay_ms}");
                 return Err(ApiError::InvalidRequest { field: "delay_ms", message });

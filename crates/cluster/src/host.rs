@@ -7,6 +7,8 @@ use framelog_protocol::{
     BootId, Control, ControlError, Creation, Grant, History, Member, MemberId, RoomId, RoomSettings, ServerAddress,
 };
 
+use crate::StuckReplica;
+
 /// The largest message that [`Host::send_message`] is given.
 pub const MAX_MESSAGE_BYTES: usize = 1100;
 
@@ -76,6 +78,11 @@ pub trait Host: PlacementHost {
 
     /// Returns the entries of an ended room from 0 to its end, or `None` if the local replica lacks any of them.
     fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream>;
+
+    /// Returns the committed entries of a room from 0 on, or `None` if the local replica lacks any of them.
+    fn open_committed_stream(&self, room_id: RoomId) -> Option<ChunkStream>;
+
+    fn get_stuck_replica(&self, room_id: RoomId) -> Option<StuckReplica>;
 
     fn get_file_queue(&mut self) -> &mut FileQueue;
 

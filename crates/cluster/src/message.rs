@@ -13,6 +13,7 @@ use crate::directory::{Ballot, KeyBinding, KeyEvidence, MAX_HOLDER_COUNT};
 use crate::duplicate_id::DuplicateIdMessage;
 use crate::feed_cursor::{ReadPositions, RunId};
 use crate::handover_receipt::ReceiptMessage;
+use crate::lost_rooms::{LossVerdict, PartialReplay};
 use crate::membership::MembershipMessage;
 use crate::placement::Placement;
 use crate::publisher::PublicationMessage;
@@ -190,6 +191,11 @@ pub(crate) enum Reply {
         is_current: bool,
         may_lack_frames: bool,
         has_hung_disk: bool,
+    },
+    /// The sender has a replica with `verdict`, or a partial replay and no replica that has gone on since.
+    Lost {
+        verdict: Option<LossVerdict>,
+        replay: Option<PartialReplay>,
     },
     ReplayPiece(Vec<u8>),
     UnknownRoom,

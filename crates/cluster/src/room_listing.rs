@@ -6,6 +6,7 @@ use std::ops::{Bound, RangeBounds};
 use framelog_protocol::{Phase, RoomId};
 use serde::{Deserialize, Serialize};
 
+use crate::lost_rooms::is_partial_replay;
 use crate::state::State;
 use crate::{Host, RoomPhase};
 
@@ -59,6 +60,7 @@ impl State {
         let is_requested = |room_id: &RoomId| {
             range.contains(room_id)
                 && !self.archive.has_expired(*room_id)
+                && !is_partial_replay(&self.archive, *room_id)
                 && (request.includes_ended || !self.local_rooms.has_ended(*room_id))
         };
         let ended_count = if request.includes_ended { max_count + 1 } else { 0 };

@@ -8,6 +8,7 @@ use rand::Rng;
 use crate::archived_result::find_archived_evidence;
 use crate::directory::{Ballot, KeyBinding, KeyEvidence};
 use crate::load::{NodeLoad, STANDARD_ROOM_COST, get_room_cost};
+use crate::lost_rooms::iter_related_ids;
 use crate::message::{Batch, Caller, Context, OwnerDetails, Reply, Request, SearchDetails};
 use crate::operation::Coordination;
 use crate::state::{MAX_OPERATION_COUNT, State};
@@ -156,7 +157,12 @@ impl State {
 
     fn find_holders(&self, room_id: RoomId) -> Reply {
         let view = self.membership.get_view();
-        let node_ids = self.directory.find_holders(self.now_us, room_id, view);
+        let mut node_ids = self.directory.find_holders(self.now_us, room_id, view);
+        for node_id in iter_related_ids(room_id).flat_map(|id| self.directory.find_holders(self.now_us, id, view)) {
+            if !node_ids.contains(&node_id) && !node_ids.is_full() {
+                node_ids.push(node_id);
+            }
+        }
         let may_be_unreachable =
             node_ids.is_empty() && (self.membership.has_suspects() || self.completeness.is_awaiting_arrivals());
         Reply::Holders {
@@ -315,7 +321,9 @@ impl State {
             self.synchronize_room(context, room_id);
         }
         // After a restart, the WAL may hold an earlier state of a room than the archive does.
-        if let Some(reply) = self.describe_archived_room(context, room_id) {
+        if let Some(reply) =
+            self.describe_archived_room(context, room_id).or_else(|| self.describe_lost_room(context, room_id))
+        {
             return reply;
         }
         let Some(room) = context.host.get_room(room_id) else {

@@ -17,6 +17,7 @@ use crate::directory::{Directory, StalledRooms};
 use crate::duplicate_id::DuplicateIdGuard;
 use crate::lease::Lease;
 use crate::local_room_index::{DueWork, LocalRoomIndex};
+use crate::lost_rooms::LostRooms;
 use crate::member_file::{Annotations, MemberFile};
 use crate::membership::{Membership, MembershipMessage};
 use crate::message::{Caller, Context, Message, Reply};
@@ -69,6 +70,7 @@ pub(crate) struct State {
     pub local_rooms: LocalRoomIndex,
     pub archive: Archive,
     pub result_log: ResultLog,
+    pub lost_rooms: LostRooms,
     pub recent_removals: RecentRemovals,
     pub pending_reads: PendingReads,
     pub recent_creations: RecentCreations,
@@ -126,6 +128,7 @@ impl State {
             directory: Directory::default(),
             local_rooms: LocalRoomIndex::default(),
             result_log: ResultLog::new(local.id.into(), now_us),
+            lost_rooms: LostRooms::default(),
             recent_removals: RecentRemovals::default(),
             pending_reads: PendingReads::new(),
             recent_creations: RecentCreations::default(),
@@ -345,6 +348,11 @@ impl State {
                 }
             }
             Outcome::RedundancyChecked(report) => self.redundancy_reports.push(report),
+            Outcome::Lost { room_id, location, replay } => {
+                self.record_loss(context, room_id, replay);
+                self.locating_rooms.remove(&room_id);
+                self.room_locations.push_back((room_id, location));
+            }
             Outcome::Located { room_id, location, has_replay, is_archived } => {
                 if has_replay {
                     self.directory.remove_stalled_room(room_id);
@@ -443,6 +451,7 @@ impl State {
 
     /// Brings the load, the archive and the directory up to date with a local replica.
     pub fn synchronize_room(&mut self, context: &mut Context, room_id: RoomId) {
+        self.forget_past_loss(context, room_id);
         // A replica can outlive its result, and then counts as removed.
         self.archive.set_time(context.now_us);
         let needs_publication = match context.host.get_room(room_id).filter(|_| !self.archive.has_expired(room_id)) {

@@ -2,13 +2,14 @@
 
 use std::net::SocketAddr;
 
-use framelog_cluster::LocalRoom;
+use framelog_cluster::{LocalRoom, StuckReplica};
 use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_peer::PeerMessage;
 use framelog_protocol::{
     BootId, Control, ControlError, Creation, Entry, Grant, History, Member, MemberId, RoomId, RoomSettings,
     ServerAddress,
 };
+use framelog_replica_manager::describe_stuck_replica;
 use framelog_replication::Replica;
 use framelog_room::Room;
 use framelog_room_store::HistoryStore;
@@ -107,6 +108,15 @@ impl framelog_cluster::Host for ClusterHost<'_> {
     fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream> {
         let room = self.rooms.find_room(room_id)?;
         self.history.open_entry_stream(room_id, room.get_replica().get_log(), room.get_end_length()?)
+    }
+
+    fn open_committed_stream(&self, room_id: RoomId) -> Option<ChunkStream> {
+        let replica = self.rooms.find_room(room_id)?.get_replica();
+        self.history.open_entry_stream(room_id, replica.get_log(), replica.get_commit_length())
+    }
+
+    fn get_stuck_replica(&self, room_id: RoomId) -> Option<StuckReplica> {
+        describe_stuck_replica(self.context.now_us, self.context.get_local().id, self.rooms.find_room(room_id)?)
     }
 
     fn get_file_queue(&mut self) -> &mut FileQueue {

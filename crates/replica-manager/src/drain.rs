@@ -12,6 +12,7 @@ use framelog_replication::Recoverability;
 use rustc_hash::FxHashSet;
 
 use self::redirects::Redirects;
+use crate::leaderless_rooms::is_loss_recorded;
 use crate::redundancy::Redundancy;
 use crate::{NodeView, RoomSummary};
 
@@ -300,7 +301,8 @@ fn is_replica_needed(view: NodeView, cluster: &Cluster, redundancy: &Redundancy,
             || replica.is_last_log(node_id, |other_id| cluster.has_node_departed(other_id))
     };
     let is_in_use = replica.get_members().any(|member| member.id.node_id == node_id)
-        && (replica.get_commit_length() > 0 || replica.has_client_contact() || !is_unrecoverable());
+        && (replica.get_commit_length() > 0 || replica.has_client_contact() || !is_unrecoverable())
+        && !is_loss_recorded(view.now_us, cluster, room_id, room);
     !cluster.has_result(room_id) && (is_in_use || view.now_us <= since_us + MAX_AWAITED_RECOVERY_US)
 }
 

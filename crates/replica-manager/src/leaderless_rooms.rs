@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use framelog_cluster::Cluster;
-use framelog_protocol::{NodeId, RoomId};
-use framelog_replication::{Recoverability, Replica};
+use framelog_cluster::{Cluster, LossVerdict, StuckReplica};
+use framelog_protocol::{MemberId, NodeId, RoomId};
+use framelog_replication::{LossCause, Recoverability, Replica};
 use framelog_room::Room;
 
 use crate::{Action, NodeView};
@@ -34,7 +34,10 @@ impl LeaderlessRooms {
         self.drained_room_ids.retain(|room_id| {
             let Some(room) = view.rooms.find_summary(*room_id).map(|summary| summary.room) else { return false };
             let replica = room.get_replica();
-            let is_obsolete = is_stuck_without_leader(view.now_us, room) && is_beyond_recovery(view, cluster, replica);
+            let is_obsolete = is_stuck_without_leader(view.now_us, room)
+                && is_beyond_recovery(view, cluster, replica)
+                // The drain has left the log of a lost room too, which a disk that turns up may recover with.
+                && cluster.find_kept_length(*room_id).is_none();
             obsolete_ids.extend(is_obsolete.then_some(*room_id));
             replica.get_leader().is_none() && room.get_ended_us().is_none()
         });
@@ -108,5 +111,39 @@ fn is_stuck_without_leader(now_us: u64, room: &Room) -> bool {
     let replica = room.get_replica();
     room.get_leaderless_since_us().is_some_and(|since_us| now_us >= since_us + SEARCH_INTERVAL_US)
         && room.get_ended_us().is_none()
-        && (replica.get_recoverability() != Some(Recoverability::Recoverable) || replica.is_log_ruled_out())
+        && (replica.get_recoverability() != Some(Recoverability::Recoverable)
+            || replica.is_log_ruled_out()
+            || replica.get_loss().is_some())
+}
+
+/// Returns `None` unless `room`, which is on the member `local_id`, is stuck without a leader. A room whose other
+/// members may have deleted their tombstones has most likely ended long ago, and gets no verdict.
+pub fn describe_stuck_replica(now_us: u64, local_id: MemberId, room: &Room) -> Option<StuckReplica> {
+    let replica = room.get_replica();
+    let verdict = replica.get_loss().filter(|loss| loss.cause != LossCause::PossiblyDeleted).map(|loss| LossVerdict {
+        has_longest_prefix: loss.holder_id == local_id,
+        needs_client: loss.cause == LossCause::NeedsClient,
+    });
+    is_stuck_without_leader(now_us, room).then(|| StuckReplica { commit_length: replica.get_commit_length(), verdict })
+}
+
+/// Returns whether the clients of `room` must be told that it is lost. A search must have found no result and no leader,
+/// unless nothing is known to be committed, so that the directory lacks the room.
+pub fn must_refuse_clients(now_us: u64, cluster: &Cluster, room_id: RoomId, room: &Room) -> bool {
+    room.get_replica().get_loss().is_some_and(|loss| {
+        matches!(loss.cause, LossCause::DamagedDisks | LossCause::MissingPrefix)
+            && is_stuck_without_leader(now_us, room)
+            && (loss.commit_length == 0 || cluster.find_kept_length(room_id).is_some())
+    })
+}
+
+/// Returns whether `room` is lost, and a partial replay has all that is known to be committed. That outlasts the
+/// verdict, which ends when the first member has drained.
+pub(crate) fn is_loss_recorded(now_us: u64, cluster: &Cluster, room_id: RoomId, room: &Room) -> bool {
+    let (replica, kept_length) = (room.get_replica(), cluster.find_kept_length(room_id));
+    is_stuck_without_leader(now_us, room)
+        && match replica.get_loss() {
+            Some(loss) => loss.cause == LossCause::PossiblyDeleted || kept_length.unwrap_or(0) >= loss.commit_length,
+            None => kept_length >= Some(replica.get_commit_length()),
+        }
 }

@@ -10,7 +10,7 @@
 //! | `balance` | Which leaderships move for load or for a preference |
 //! | `drain` | What a draining node still holds alone |
 //! | `readiness` | Whether the rooms have their copies again after a start |
-//! | `leaderless_rooms` | Which replicas without a leader are obsolete |
+//! | `leaderless_rooms` | Which replicas without a leader are obsolete or lost |
 
 mod action;
 mod balance;
@@ -26,7 +26,7 @@ mod view;
 
 pub use action::Action;
 pub use drain::DrainError;
-pub use leaderless_rooms::find_silent_member;
+pub use leaderless_rooms::{describe_stuck_replica, find_silent_member, must_refuse_clients};
 pub use manager::ReplicaManager;
 pub use message::RepairMessage;
 pub use readiness::{ReadinessBlocker, ReadinessError};

@@ -273,9 +273,9 @@ impl Upload {
             }
             let source = match context.store.get_intact_record(room_id) {
                 Some(record) => Some((&record.header, record.open_stream(context.store.get_directory()))),
-                None => write_queue.get_header(room_id).and_then(|header| {
-                    Some((header, open_replay_stream(room_id, context.host.open_entry_stream(room_id)?)))
-                }),
+                None => write_queue
+                    .get_header(room_id)
+                    .and_then(|header| Some((header, open_replay_stream(context.host.open_entry_stream(room_id)?)))),
             };
             if let Some((header, replay)) = source {
                 // Retention clocks are unrelated, so the time travels relative to the present.

@@ -107,7 +107,7 @@ fn read_bytes(
 }
 
 /// Returns the bytes of [`Replay::encode`] for `entries`.
-pub(crate) fn open_replay_stream(room_id: RoomId, mut entries: ChunkStream) -> ChunkStream {
+pub(crate) fn open_replay_stream((room_id, mut entries): (RoomId, ChunkStream)) -> ChunkStream {
     let mut prefix = Replay::encode(room_id, &[]);
     let byte_count = prefix.len() as u64 + entries.get_byte_count();
     prefix.truncate(prefix.len() - blake3::OUT_LEN);

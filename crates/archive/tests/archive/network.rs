@@ -59,8 +59,8 @@ impl Host for TestHost {
         &mut self.file_queue
     }
 
-    fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream> {
-        Some(ChunkStream::from_bytes(build_entries(room_id, *self.entry_bytes.get(&room_id)?)))
+    fn open_entry_stream(&self, room_id: RoomId) -> Option<(RoomId, ChunkStream)> {
+        Some((room_id, ChunkStream::from_bytes(build_entries(room_id, *self.entry_bytes.get(&room_id)?))))
     }
 
     fn has_replica(&self, room_id: RoomId) -> bool {

@@ -26,6 +26,12 @@ impl Cluster {
         self.state.archive.is_only_copy(room_id)
     }
 
+    /// Returns `None` unless a search has found the room lost, or the archive has a partial replay of it. Otherwise it
+    /// returns how many of the room's entries no local replica needs to keep for a partial replay.
+    pub fn find_kept_length(&self, room_id: RoomId) -> Option<u32> {
+        self.state.find_kept_length(room_id)
+    }
+
     /// Returns whether a write of the archive has just failed for lack of space.
     pub fn is_archive_disk_full(&self) -> bool {
         self.state.archive.is_disk_full()

@@ -25,6 +25,7 @@ pub(crate) use scan::Scan;
 pub(crate) use status::StatusQuery;
 
 use crate::directory::KeyBinding;
+use crate::lost_rooms::PartialReplay;
 use crate::message::{CallId, Context, Message, Reply, Request};
 use crate::view::View;
 use crate::{ApiResponse, NodeState, UnavailableReason};
@@ -47,6 +48,7 @@ pub(crate) enum Outcome {
     Response { request_id: u64, response: ApiResponse },
     Coordinated { idempotency_hash: u128, result: Result<KeyBinding, UnavailableReason> },
     Located { room_id: RoomId, location: Option<crate::RoomLocation>, has_replay: bool, is_archived: bool },
+    Lost { room_id: RoomId, location: crate::RoomLocation, replay: Option<PartialReplay> },
     RedundancyChecked(RedundancyReport),
 }
 

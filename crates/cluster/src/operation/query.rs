@@ -1,11 +1,13 @@
 //! Requests about an existing room: ask the directory for its holders, then ask the holders.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use framelog_protocol::{Control, Grant, Member, MemberId, RoomId};
 
 use super::{ControlRequest, Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US};
 use crate::host::{list_client_addresses, list_token_addresses};
+use crate::lost_rooms::PartialReplay;
 use crate::message::{Context, REPLAY_PIECE_BYTES, Reply, Request};
 use crate::view::{Shard, View};
 use crate::{ApiError, ApiResponse, NodeState, RoomInfo, RoomLocation, SeatStatus, UnavailableReason};
@@ -26,6 +28,9 @@ pub(crate) enum QueryKind {
         delay_ms: u32,
     },
     Replay {
+        offset: u64,
+    },
+    PartialReplay {
         offset: u64,
     },
     /// On behalf of a client. The outcome is [`Outcome::Located`].
@@ -58,6 +63,8 @@ pub(crate) struct RoomQuery {
     failed_holders: Vec<MemberId>,
     /// Whether an owner has reported unconfirmed nodes in the latest round.
     has_unconfirmed_nodes: bool,
+    /// Whether two owners have answered in the latest round, and every holder that they list is running.
+    are_holders_running: bool,
     /// What a [`QueryKind::Control`] asks of each leader, from the first current description on.
     control: Option<Control>,
 }
@@ -73,6 +80,7 @@ impl RoomQuery {
             step,
             failed_holders: Vec::new(),
             has_unconfirmed_nodes: false,
+            are_holders_running: false,
             control: None,
         }
     }
@@ -115,7 +123,8 @@ impl RoomQuery {
         }
         let entries = node_ids.iter().filter_map(|&node_id| view.get_entry(node_id));
         let holders: Vec<Member> = entries.filter(|e| e.state != NodeState::Down).map(|entry| *entry.member).collect();
-        let is_exhaustive = complete_reply_count >= 2 && !is_view_outdated && holders.len() == node_ids.len();
+        self.are_holders_running = reply_count >= 2 && !is_view_outdated && holders.len() == node_ids.len();
+        let is_exhaustive = complete_reply_count >= 2 && self.are_holders_running;
         self.has_unconfirmed_nodes =
             round.iter_replies().any(|(_, reply)| matches!(reply, Reply::Holders { has_unconfirmed_nodes: true, .. }));
         // No round of confirmations ends during a mass failure, so a complete answer is not worth waiting for.
@@ -133,6 +142,9 @@ impl RoomQuery {
     }
 
     fn poll_descriptions(&mut self, round: &mut Round, context: &mut Context, is_exhaustive: bool) -> Option<Outcome> {
+        if is_room_lost(round, self.are_holders_running) {
+            return round.is_settled(context, SILENCE_TIMEOUT_US).then(|| self.report_loss(round, context)).flatten();
+        }
         // A holder with a hung disk serves a replay only once the others have had time to answer, and none can.
         let can_serve_replay = |(holder, reply): (&Member, &Reply)| {
             matches!(reply, Reply::Room { replay_size: Some(_), has_hung_disk: false, .. })
@@ -230,19 +242,64 @@ impl RoomQuery {
                 let token = context.host.issue_token(self.room_id, grant, &info.settings, &addresses);
                 self.respond(Ok(ApiResponse::SpectatorToken(token)))
             }
+            (QueryKind::PartialReplay { .. }, _) => self.respond(Err(ApiError::RoomNotLost)),
             (QueryKind::Replay { .. }, _) if !info.has_ended() => self.respond(Err(ApiError::RoomNotEnded)),
             (QueryKind::Replay { .. }, None) => {
                 round.is_settled(context, SILENCE_TIMEOUT_US).then(|| self.retry_later(round, context)).flatten()
             }
             (&QueryKind::Replay { offset }, Some(total_bytes)) => {
-                let chunk_bytes = total_bytes.saturating_sub(offset).min(REPLAY_CHUNK_BYTES);
-                self.step = Step::ReadReplay { chunk_bytes, total_bytes };
-                round.restart(context.now_us);
-                for offset in (offset..offset + chunk_bytes).step_by(REPLAY_PIECE_BYTES) {
-                    round.send_request(context, holder, Request::ReadReplay { room_id: self.room_id, offset });
-                }
-                None
+                self.read_chunk(round, context, holder, self.room_id, offset..total_bytes)
             }
+        }
+    }
+
+    /// Asks `holder` for the first chunk of `remaining_bytes`, which end with the record `record_id`.
+    fn read_chunk(
+        &mut self,
+        round: &mut Round,
+        context: &mut Context,
+        holder: Member,
+        record_id: RoomId,
+        remaining_bytes: Range<u64>,
+    ) -> Option<Outcome> {
+        let Range { start, end: total_bytes } = remaining_bytes;
+        let chunk_bytes = total_bytes.saturating_sub(start).min(REPLAY_CHUNK_BYTES);
+        self.step = Step::ReadReplay { chunk_bytes, total_bytes };
+        round.restart(context.now_us);
+        for offset in (start..start + chunk_bytes).step_by(REPLAY_PIECE_BYTES) {
+            round.send_request(context, holder, Request::ReadReplay { room_id: record_id, offset });
+        }
+        None
+    }
+
+    fn report_loss(&mut self, round: &mut Round, context: &mut Context) -> Option<Outcome> {
+        let iter_losses = || {
+            round.iter_replies().filter_map(|(holder, reply)| match reply {
+                Reply::Lost { verdict, replay } => Some((*holder, *verdict, *replay)),
+                _ => None,
+            })
+        };
+        let replays = iter_losses().filter_map(|(holder, _, replay)| Some((holder, replay?)));
+        let longest = replays.max_by_key(|(holder, replay)| {
+            (replay.length, replay.byte_count.is_some() && !self.failed_holders.contains(&holder.id), replay.record_id)
+        });
+        match (&self.kind, longest) {
+            (QueryKind::Locate, _) => {
+                let recoverable =
+                    iter_losses().filter(|(_, verdict, _)| verdict.is_some_and(|found| found.needs_client));
+                let addresses = Vec::from_iter(recoverable.map(|(holder, ..)| holder.client_address));
+                let location = if addresses.is_empty() { RoomLocation::Lost } else { RoomLocation::Nodes(addresses) };
+                Some(Outcome::Lost { room_id: self.room_id, location, replay: longest.map(|(_, replay)| replay) })
+            }
+            (QueryKind::PartialReplay { .. }, Some((_, replay))) if replay.has_expired() => {
+                self.respond(Err(ApiError::RoomNotFound))
+            }
+            (
+                &QueryKind::PartialReplay { offset },
+                Some((holder, PartialReplay { record_id, byte_count: Some(total_bytes), .. })),
+            ) => self.read_chunk(round, context, holder, record_id, offset..total_bytes),
+            (QueryKind::PartialReplay { .. }, _) => self.retry_later(round, context),
+            _ => self.respond(Err(ApiError::RoomLost { room_id: self.room_id })),
         }
     }
 
@@ -279,6 +336,21 @@ impl RoomQuery {
         self.failed_holders.extend(round.calls.first().map(|call| call.target.id));
         self.retry_later(round, context)
     }
+}
+
+/// Returns whether the replies so far show a lost room. A result or a leader outweighs any verdict. A partial replay
+/// shows only that the room once was lost, so without a verdict every holder must answer, and none may know more.
+fn is_room_lost(round: &Round, are_holders_running: bool) -> bool {
+    let has_reply = |predicate: fn(&Reply) -> bool| round.iter_replies().any(|(_, reply)| predicate(reply));
+    if has_reply(|reply| matches!(reply, Reply::Lost { verdict: Some(_), .. })) {
+        return !has_reply(
+            |reply| matches!(reply, Reply::Room { info, .. } if info.has_ended() || info.leader.is_some()),
+        );
+    }
+    has_reply(|reply| matches!(reply, Reply::Lost { .. }))
+        && are_holders_running
+        && round.is_complete()
+        && !has_reply(|reply| matches!(reply, Reply::Room { .. }))
 }
 
 /// Returns whether that `generation` of `seat` was left, expired or kicked.

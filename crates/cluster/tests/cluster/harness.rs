@@ -184,6 +184,14 @@ impl Host for TestHost<'_> {
         Some(ChunkStream::from_bytes(build_entries(room_id)))
     }
 
+    fn open_committed_stream(&self, _: RoomId) -> Option<ChunkStream> {
+        None
+    }
+
+    fn get_stuck_replica(&self, _: RoomId) -> Option<framelog_cluster::StuckReplica> {
+        None
+    }
+
     fn get_file_queue(&mut self) -> &mut FileQueue {
         self.file_queue
     }

@@ -8,6 +8,7 @@ use framelog_protocol::{
     encode_unknown_secret_notice, encode_version_mismatch,
 };
 use framelog_replica_manager::Action;
+use framelog_replica_manager::must_refuse_clients;
 use framelog_room::CONNECTION_SERIAL_BITS;
 use rand::Rng;
 
@@ -50,10 +51,14 @@ impl Node {
             }
         })?;
         let room_id = hello.room_id;
-        if self.deliver_hello(now_us, source, &hello) {
+        let is_lost =
+            self.rooms.find_room(room_id).is_some_and(|room| must_refuse_clients(now_us, &self.cluster, room_id, room));
+        if !is_lost && self.deliver_hello(now_us, source, &hello) {
             return Ok(());
         }
-        let reply = if self.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended()) {
+        let reply = if is_lost {
+            HelloReply::Refused(Refusal::RoomLost)
+        } else if self.rooms.tombstones.get(&room_id).is_some_and(|slot| slot.tombstone.is_ended()) {
             HelloReply::Refused(Refusal::RoomEnded)
         } else {
             self.locations.pending_hellos.insert(

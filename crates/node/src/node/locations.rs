@@ -52,6 +52,7 @@ impl RoomLocations {
             let reply = match location {
                 RoomLocation::Nodes(addresses) => HelloReply::Redirect(addresses.into_iter().collect()),
                 RoomLocation::Archived => HelloReply::Refused(Refusal::RoomEnded),
+                RoomLocation::Lost => HelloReply::Refused(Refusal::RoomLost),
             };
             self.searches.remove(&room_id);
             if self.replies.len() < MAX_ROOM_COUNT {

@@ -6,6 +6,7 @@ mod expiry;
 use framelog_cluster::MeasuredLoad;
 use framelog_protocol::RoomId;
 use framelog_replica_manager::ReplicaManager;
+use framelog_replica_manager::must_refuse_clients;
 
 use super::Node;
 use crate::history_host::HistoryHost;
@@ -123,6 +124,10 @@ impl Node {
         let Some(slot) = self.rooms.get_slot(index) else { return };
         slot.length_samples.add_sample(slot.room.get_replica().get_log().get_length());
         let room = &mut slot.room;
+        if must_refuse_clients(now_us, &self.cluster, slot.room_id, room) {
+            // Every client version repeats its handshake then, and reads the refusal.
+            room.remove_all_connections();
+        }
         room.remove_idle_connections(now_us);
         room.discard_old_checksums();
         room.discount_clock_drift(now_us, &self.context.get_host(slot.room_id));

@@ -5,7 +5,7 @@ use framelog_protocol::{Member, MemberId};
 use framelog_replication::Recoverability;
 
 use super::find_running_member;
-use crate::leaderless_rooms::{find_silent_member, has_left_for_good};
+use crate::leaderless_rooms::{find_silent_member, has_left_for_good, is_loss_recorded};
 use crate::message::ReadinessRequest;
 use crate::redundancy::{CopyDefect, Redundancy};
 use crate::{NodeView, ReadinessBlocker, ReadinessError, RoomSummary};
@@ -128,6 +128,11 @@ impl CopyCheck<'_> {
         let has_answered = member_id == local_id || replica.has_answer(member_id);
         let has_kept_log = member_id == local_id || replica.has_kept_log(member_id);
         let min_wait_us = match replica.get_recoverability().filter(|_| !self.cluster.has_result(summary.room_id)) {
+            _ if replica.get_loss().is_some()
+                || is_loss_recorded(self.view.now_us, self.cluster, summary.room_id, room) =>
+            {
+                MAX_AWAITED_RECOVERY_US
+            }
             Some(Recoverability::Unknown) if !has_answered => return true,
             None | Some(Recoverability::Unrecoverable) => MAX_AWAITED_RECOVERY_US,
             _ if replica.is_log_ruled_out() => MAX_AWAITED_RECOVERY_US,

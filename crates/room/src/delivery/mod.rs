@@ -271,6 +271,10 @@ impl Delivery {
         }
     }
 
+    pub fn remove_all_connections(&mut self) {
+        (0..self.get_connection_count()).rev().for_each(|index| self.connections.remove(index));
+    }
+
     pub fn remove_idle_connections(&mut self, now_us: u64) {
         self.connections.remove_idle(now_us);
     }

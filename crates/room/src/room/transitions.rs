@@ -70,6 +70,10 @@ impl Room {
         self.presence.set_last_replica(is_last_replica);
     }
 
+    pub fn remove_all_connections(&mut self) {
+        self.delivery.remove_all_connections();
+    }
+
     pub fn remove_idle_connections(&mut self, now_us: u64) {
         self.delivery.remove_idle_connections(now_us);
         self.cold.snapshots.remove_idle_snapshots(now_us);

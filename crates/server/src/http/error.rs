@@ -40,6 +40,8 @@ impl From<ApiError> for HttpError {
             ApiError::RoomNotFound => Self::new(StatusCode::NOT_FOUND, "room_not_found", error),
             ApiError::IdempotencyConflict => Self::new(StatusCode::CONFLICT, "idempotency_conflict", error),
             ApiError::RoomNotEnded => Self::new(StatusCode::CONFLICT, "room_not_ended", error),
+            ApiError::RoomLost { .. } => Self::new(StatusCode::GONE, "room_lost", error),
+            ApiError::RoomNotLost => Self::new(StatusCode::CONFLICT, "room_not_lost", error),
             ApiError::Control(control_error) => {
                 let code = match control_error {
                     ControlError::RateLimited => {

@@ -105,6 +105,7 @@ pub(crate) fn build_router(threads: Vec<ThreadHandle>, api_keys: Vec<Secret>, di
         .route("/v1/rooms/{room_id}/seats/{seat}/tokens", post(controls::create_seat_token))
         .route("/v1/rooms/{room_id}/result", get(rooms::get_result))
         .route("/v1/rooms/{room_id}/replay", get(rooms::download_replay))
+        .route("/v1/rooms/{room_id}/partial-replay", get(rooms::download_partial_replay))
         .route("/v1/results/read", post(pages::read_results).layer(DefaultBodyLimit::max(pages::MAX_FEED_BODY_BYTES)))
         .route("/v1/status", get(rooms::get_status))
         .route_layer(middleware::from_fn(request::refuse_unused_parameters))

@@ -150,10 +150,27 @@ pub(super) async fn create_spectator_token(
 const REPLAY_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const REPLAY_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-/// Streams the replay chunk by chunk, so that a download holds little memory and goes at the caller's pace.
 pub(super) async fn download_replay(
     State(state): State<Arc<ApiState>>,
     path: RoomPath,
+) -> Result<impl IntoResponse, HttpError> {
+    stream_replay(state, path, "replay", |room_id, offset| ApiRequest::ReadReplay { room_id, offset }).await
+}
+
+pub(super) async fn download_partial_replay(
+    State(state): State<Arc<ApiState>>,
+    path: RoomPath,
+) -> Result<impl IntoResponse, HttpError> {
+    stream_replay(state, path, "partial.replay", |room_id, offset| ApiRequest::ReadPartialReplay { room_id, offset })
+        .await
+}
+
+/// Streams a replay chunk by chunk, so that a download holds little memory and goes at the caller's pace.
+async fn stream_replay(
+    state: Arc<ApiState>,
+    path: RoomPath,
+    extension: &'static str,
+    build_request: fn(RoomId, u64) -> ApiRequest,
 ) -> Result<impl IntoResponse, HttpError> {
     let (room_id, thread) = (parse_room_id(path)?, state.choose_thread().clone());
     let read_chunk = move |offset| {
@@ -162,7 +179,7 @@ pub(super) async fn download_replay(
             let start = Instant::now();
             loop {
                 let thread = if thread.has_ended() { state.choose_thread() } else { &thread };
-                match thread.call_api(ApiRequest::ReadReplay { room_id, offset }).await {
+                match thread.call_api(build_request(room_id, offset)).await {
                     ApiResponse::ReplayChunk { bytes, total_bytes } => return Ok((bytes, total_bytes)),
                     ApiResponse::Error(ApiError::Unavailable { .. })
                         if offset > 0 && start.elapsed() < REPLAY_STALL_TIMEOUT =>
@@ -190,7 +207,7 @@ pub(super) async fn download_replay(
     let headers = [
         (header::CONTENT_TYPE, "application/octet-stream".to_owned()),
         (header::CONTENT_LENGTH, total_bytes.to_string()),
-        (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{room_id}.replay\"")),
+        (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{room_id}.{extension}\"")),
     ];
     Ok((headers, Body::from_stream(chunks)))
 }
