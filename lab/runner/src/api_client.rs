@@ -107,6 +107,14 @@ impl ApiClient {
         parse_response(self.build_post(&format!("/v1/rooms/{room_id}/end")).send_empty()?)
     }
 
+    pub fn download_replay(&self, room_id: &str) -> Result<Vec<u8>, ApiCallError> {
+        Ok(self.fetch_body(&format!("/v1/rooms/{room_id}/replay"))?.read_to_vec()?)
+    }
+
+    pub fn download_partial_replay(&self, room_id: &str) -> Result<Vec<u8>, ApiCallError> {
+        Ok(self.fetch_body(&format!("/v1/rooms/{room_id}/partial-replay"))?.read_to_vec()?)
+    }
+
     pub fn list_rooms(&self, request: &ListRoomsRequest) -> Result<ListRoomsResponse, ApiCallError> {
         let query = serde_urlencoded::to_string(request).expect("the request has only scalar fields");
         self.fetch_json(&format!("/v1/rooms?{query}"))
@@ -131,8 +139,12 @@ impl ApiClient {
     }
 
     fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiCallError> {
+        Ok(self.fetch_body(path)?.read_json()?)
+    }
+
+    fn fetch_body(&self, path: &str) -> Result<Body, ApiCallError> {
         let builder = self.agent.get(format!("{}{path}", self.base_url));
-        parse_response(builder.header("Authorization", &self.authorization).call()?)
+        check_status(builder.header("Authorization", &self.authorization).call()?)
     }
 
     fn build_post(&self, path: &str) -> ureq::RequestBuilder<ureq::typestate::WithBody> {
@@ -140,9 +152,13 @@ impl ApiClient {
     }
 }
 
-fn parse_response<T: DeserializeOwned>(mut response: Response<Body>) -> Result<T, ApiCallError> {
+fn parse_response<T: DeserializeOwned>(response: Response<Body>) -> Result<T, ApiCallError> {
+    Ok(check_status(response)?.read_json()?)
+}
+
+fn check_status(mut response: Response<Body>) -> Result<Body, ApiCallError> {
     if response.status().is_success() {
-        return Ok(response.body_mut().read_json()?);
+        return Ok(response.into_body());
     }
     let retry_after_s = response.headers().get("Retry-After").and_then(|value| value.to_str().ok()?.parse().ok());
     let detail = response.body_mut().read_json::<ErrorResponse>()?.error;

@@ -253,6 +253,12 @@ impl LocalCluster {
 
     /// Starts a server, after killing its previous process, if any. `RestartDisk::default()` leaves its disk intact.
     pub fn start_server(&mut self, index: usize, disk: RestartDisk) -> Result<()> {
+        self.prepare_disk(index, disk)?;
+        self.spawn_server(index)
+    }
+
+    /// Does what [`Self::start_server`] does before it starts the process.
+    pub fn prepare_disk(&mut self, index: usize, disk: RestartDisk) -> Result<()> {
         self.kill_server(index);
         let was_powered_off = std::mem::take(&mut self.servers[index].is_powered_off);
         if was_powered_off {
@@ -270,8 +276,7 @@ impl LocalCluster {
                 disk::remove_directory(&directory).and_then(|()| disk::copy_directory(&snapshot, &directory))
             }
         }
-        .with_context(|| format!("cannot prepare the data directory of server {index}"))?;
-        self.spawn_server(index)
+        .with_context(|| format!("cannot prepare the data directory of server {index}"))
     }
 
     /// Returns a server whose process has ended other than by [`Self::kill_server`]. Each exit is reported once.
