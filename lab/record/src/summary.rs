@@ -299,6 +299,8 @@ pub(crate) struct ClientSummary {
     pub rebinds: Vec<Rebind>,
     pub online: Vec<Interval>,
     pub freezes: TickSeries,
+    /// The `freezes` that followed a frame at the end of the prediction window. In the others, the game's clock ran slowly.
+    pub blocked_ticks: TickSeries,
     pub misses: TickSeries,
     /// The misses whose input differed from the previous one.
     pub changed_misses: TickSeries,
@@ -328,6 +330,7 @@ impl ClientSummary {
             rebinds: Vec::new(),
             online: Vec::new(),
             freezes: TickSeries::default(),
+            blocked_ticks: TickSeries::default(),
             misses: TickSeries::default(),
             changed_misses: TickSeries::default(),
             gaps: Vec::new(),

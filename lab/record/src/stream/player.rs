@@ -35,6 +35,8 @@ pub(super) struct PlayerTracker {
     first_counted_frame: Option<u32>,
     /// The game has simulated the last frame of the match, so it cannot freeze any more.
     has_simulated_last_frame: bool,
+    /// The latest simulated frame filled the prediction window.
+    is_window_full: bool,
     absence_depth: u32,
     has_input_confirmed_since_return: bool,
     /// Recent freezes that have not yet accounted for a skipped frame.
@@ -60,6 +62,7 @@ impl PlayerTracker {
             online: None,
             first_counted_frame: None,
             has_simulated_last_frame: false,
+            is_window_full: false,
             absence_depth: 0,
             has_input_confirmed_since_return: false,
             freeze_credit: 0,
@@ -110,6 +113,9 @@ impl PlayerTracker {
         }
         let freeze_count = (lateness_us / self.period_us) as u32;
         self.summary.freezes.push(online.frame_due_us, freeze_count, self.period_us);
+        if self.is_window_full {
+            self.summary.blocked_ticks.push(online.frame_due_us, freeze_count, self.period_us);
+        }
         online.frame_due_us += u64::from(freeze_count) * self.period_us;
         self.freeze_credit = self.get_freeze_credit(now_us).saturating_add(freeze_count);
         self.last_freeze_us = now_us;
@@ -142,9 +148,9 @@ impl PlayerTracker {
     }
 
     #[inline]
-    pub fn handle_frame_simulated(&mut self, now_us: u64, is_last_frame: bool) {
+    pub fn handle_frame_simulated(&mut self, now_us: u64, is_last_frame: bool, is_window_full: bool) {
         self.count_freezes(now_us);
-        self.has_simulated_last_frame = is_last_frame;
+        (self.has_simulated_last_frame, self.is_window_full) = (is_last_frame, is_window_full);
         if let Some(online) = &mut self.online {
             // Running ahead earns no credit against later freezes, beyond the tolerance for jitter.
             online.frame_due_us = online.frame_due_us.min(now_us + self.period_us / 4) + self.period_us;

@@ -109,6 +109,17 @@ fn a_freeze_after_a_return_belongs_to_the_catch_up() {
 }
 
 #[test]
+fn a_freeze_with_space_in_the_prediction_window_belongs_to_time_sync() {
+    let mut run = create_stalled_run(0, Script::default());
+    let is_delayed = |step: &&mut Step| {
+        matches!(step.event, ClientEvent::FrameSimulated { .. })
+            && (STALL_START_US..STALL_START_US + 40_000).contains(&step.time_us)
+    };
+    run.rooms[0].steps.iter_mut().filter(is_delayed).for_each(|step| step.time_us = STALL_START_US + 40_000);
+    assert_all_seats_freeze(&run, FreezeCause::TimeSync);
+}
+
+#[test]
 fn a_late_load_generator_is_named_and_spoils_no_match() {
     let report = create_stalled_run(STALL_START_US, Script::default()).check_with(|mut recorder, _| {
         recorder.record_tick_lateness(STALL_START_US + STALL_US, STALL_US);

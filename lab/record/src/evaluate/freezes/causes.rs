@@ -24,6 +24,8 @@ pub enum FreezeCause {
     /// The load generator ran the game late.
     LoadGenerator,
     Unknown,
+    /// The prediction window was not full: the game's clock ran slowly, to follow a later schedule or a faster link.
+    TimeSync,
     /// The game had just simulated its first frame.
     MatchStart,
     /// The player had just returned from an absence.
@@ -122,7 +124,13 @@ impl<'a> CauseFinder<'a> {
                 let duration_us = uplink_us.max(self.measure_wait_after_departure_us(roommate, time));
                 Delay { duration_us, cause: FreezeCause::OtherPlayer }
             });
-        self.select_longest_delay(client_index, time, roommate_delays)
+        let delay = self.select_longest_delay(client_index, time, roommate_delays);
+        let mut blocked_runs = self.room.clients[client_index].blocked_ticks.iter_runs(self.room.get_period_us());
+        if delay.cause == FreezeCause::LoadGenerator || blocked_runs.any(|blocked_run| blocked_run.overlaps(run)) {
+            delay
+        } else {
+            Delay { duration_us: run.get_duration_us(), cause: FreezeCause::TimeSync }
+        }
     }
 
     /// An input is missed when its frame closes, up to a prediction window after it was sampled.

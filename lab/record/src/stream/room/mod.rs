@@ -199,7 +199,13 @@ impl RoomChecker {
             }
             ClientEvent::InputInjected { frame, bytes } => client.sent_inputs.add_injected(now_us, frame, bytes),
             ClientEvent::FrameSimulated { frame, rollback_depth, confirmed_frame_count } => {
-                client.player.handle_frame_simulated(now_us, frame >= self.summary.info.frame_limit.saturating_sub(1));
+                let (window_frames, next_frame) = (context.prediction_window_frames, frame.saturating_add(1));
+                let is_window_full = next_frame >= client.received_frame_count.saturating_add(window_frames);
+                client.player.handle_frame_simulated(
+                    now_us,
+                    next_frame >= self.summary.info.frame_limit,
+                    is_window_full,
+                );
                 if is_sampled && rollback_depth > 0 {
                     samples.rollback_depth.record(rollback_depth.into());
                     samples.resimulated_frame_count += u64::from(rollback_depth);
@@ -212,7 +218,6 @@ impl RoomChecker {
                     samples.input_delay_milliframes +=
                         now_us.saturating_sub(sampled_us).saturating_mul(self.summary.info.tick_hz.into()) / 1000;
                 }
-                let window_frames = context.prediction_window_frames;
                 if frame >= confirmed_frame_count.min(client.received_frame_count).saturating_add(window_frames) {
                     let received_count = client.received_frame_count;
                     let detail = format_args!(
