@@ -4,7 +4,7 @@ use std::io;
 
 use framelog_file_queue::{FileTask, Priority};
 use framelog_protocol::{Member, MemberId, NodeId, RoomId};
-use rustc_hash::FxHashSet;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::chunk_buffer::ChunkBuffer;
 use super::fetch_window::FetchWindow;
@@ -41,6 +41,9 @@ pub(crate) struct Downloads {
     reserved_room_ids: FxHashSet<RoomId>,
     /// The id and the completion time of recent transfers, whose last answer may have been lost.
     completions: Vec<(u64, u64)>,
+    /// The recent offers whose missing rooms were all reserved, by sender and transfer id, each with the time of the answer.
+    /// That answer ends the transfer, so a retransmission must not reserve a room. See journal/replay-without-a-copy-blocks-readiness.md.
+    declined_offers: FxHashMap<(MemberId, u64), u64>,
     window: FetchWindow,
     /// What remains of [`crate::Archive::set_optional_copy_budget`], or `None` before its first call.
     optional_budget_bytes: Option<u64>,
@@ -86,10 +89,15 @@ impl Downloads {
     ) -> Option<RoomMask> {
         if let Some(index) = self.find_index(sender, transfer_id) {
             return Some(self.downloads[index].requested);
+        } else if self.declined_offers.contains_key(&(sender.id, transfer_id)) {
+            return Some(RoomMask::default());
         }
         let requested =
             offer.select_rooms(|index, room_id| missing.contains(index) && !self.reserved_room_ids.contains(&room_id));
         if requested.is_empty() {
+            if !missing.is_empty() {
+                self.declined_offers.insert((sender.id, transfer_id), context.now_us);
+            }
             return Some(requested);
         } else if self.downloads.len() >= MAX_TRANSFER_COUNT / if offer.is_urgent { 1 } else { 2 } {
             return None;
@@ -164,6 +172,7 @@ impl Downloads {
     pub fn advance(&mut self, context: &mut Context, handle_stored: &mut dyn FnMut(&Context, RoomId, &[MemberId])) {
         let now_us = context.now_us;
         self.completions.retain(|(_, completion_us)| now_us < completion_us + TRANSFER_TIMEOUT_US);
+        self.declined_offers.retain(|_, answer_us| now_us < *answer_us + TRANSFER_TIMEOUT_US);
         self.downloads.retain_mut(|download| {
             let sender_id = download.sender.id.node_id;
             let expiry_us = now_us.saturating_sub(self.window.get_timeout_us(sender_id));
@@ -179,7 +188,7 @@ impl Downloads {
             context.store.release_writer(download.writer.take().expect("a download does not end during a write"));
             false
         });
-        if self.downloads.is_empty() && self.completions.is_empty() {
+        if self.downloads.is_empty() && self.completions.is_empty() && self.declined_offers.is_empty() {
             *self = Self { optional_budget_bytes: self.optional_budget_bytes, ..Self::default() };
         }
         while self.get_next_fetch_us().is_some_and(|fetch_us| now_us >= fetch_us) && self.start_fetch(context).is_some()

@@ -170,3 +170,18 @@ fn servers_with_full_disks_acknowledge_their_stored_records_after_a_restart() {
     network.loss_probability = 0.0;
     network.wait_until(10_000, |network| (0..3).all(|index| network.is_restored(index)));
 }
+
+#[test]
+fn a_restart_during_distant_offers_delays_a_copy_by_one_transfer_timeout() {
+    for restart_delay_ms in (100..500).step_by(10) {
+        let mut network = Network::new(3, 14);
+        network.delay_us = 117_000;
+        let room_ids = network.end_rooms(1, 1000);
+        network.run_for_ms(2000);
+        network.start_node_with_empty_disk(2);
+        network.run_for_ms(restart_delay_ms);
+        // The offers in flight reserve the record for a transfer that its sender has ended.
+        network.start_node_with_empty_disk(2);
+        network.wait_until(4500, |network| network.has_copies(&room_ids, 3));
+    }
+}
