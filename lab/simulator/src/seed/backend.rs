@@ -20,6 +20,8 @@ use crate::server::Server;
 const MEAN_REQUEST_GAP_US: f64 = 200_000.0;
 /// A server answers within 4 s, so a request that is older was lost with its server.
 const RESPONSE_TIMEOUT_US: u64 = 4_500_000;
+/// A room that is still open uses the capacity that a drain waits for. A 503 for a paused room takes 3 s.
+const MAX_END_RETRY_COUNT: u8 = 10;
 const MAX_PENDING_COUNT: usize = 16;
 /// The limit of P35, for servers with negligible round trips.
 const CREATION_TIMEOUT_US: u64 = 1_000_000;
@@ -77,6 +79,8 @@ pub(crate) struct Backend {
     /// Whether a created room is left open, where it uses capacity.
     pub keeps_rooms_open: bool,
     pub was_refused_for_capacity: bool,
+    /// How often the end of each room that was left open is still repeated after a 503.
+    end_retry_counts: BTreeMap<RoomId, u8>,
     pub(super) page_reader: PageReader,
 }
 
@@ -103,6 +107,7 @@ impl Backend {
             healthy_servers: Vec::new(),
             keeps_rooms_open: false,
             was_refused_for_capacity: false,
+            end_retry_counts: BTreeMap::new(),
             page_reader: PageReader::new(page_random),
         }
     }
@@ -129,6 +134,7 @@ impl Backend {
     /// Ends the rooms that were left open, and all later ones.
     pub fn release_capacity(&mut self) {
         self.keeps_rooms_open = false;
+        self.end_retry_counts.extend(self.created_rooms.iter().map(|room_id| (*room_id, MAX_END_RETRY_COUNT)));
         self.queued_operations.extend(self.created_rooms.iter().copied().map(Operation::End));
     }
 
@@ -335,7 +341,15 @@ impl Backend {
             (Operation::Create { must_succeed: true, .. }, ApiResponse::Error(error)) => {
                 Err(format!("creation on a healthy server fails: {error}"))
             }
-            (_, ApiResponse::Error(ApiError::Unavailable { .. })) => Ok("api.unavailable"),
+            (operation, ApiResponse::Error(ApiError::Unavailable { .. })) => {
+                if let Operation::End(room_id) = operation
+                    && let Some(retry_count @ 1..) = self.end_retry_counts.get_mut(room_id)
+                {
+                    *retry_count -= 1;
+                    self.queued_operations.push(Operation::End(*room_id));
+                }
+                Ok("api.unavailable")
+            }
             (Operation::Create { key_index, .. }, ApiResponse::Created(room)) => {
                 let first_room_id = key_index.map(|index| *self.keyed_rooms[index].get_or_insert(room.room_id));
                 if let Some(first_room_id) = first_room_id.filter(|room_id| *room_id != room.room_id) {
