@@ -400,7 +400,7 @@ impl PeerTransport {
             }
         };
         link.last_received_us = now_us;
-        link.loss.record_sequence(header.sequence.into());
+        link.loss.record_sequence(now_us, header.sequence.into());
         match link.sender.is_none().then(|| PeerMessage::decode(&mut Reader::new(plaintext))).transpose()? {
             Some(PeerMessage::LinkEnds { sender, receiver_boot_id }) => {
                 link.sender = (receiver_boot_id == self.local.id.boot_id).then_some(sender);
