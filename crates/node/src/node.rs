@@ -20,7 +20,7 @@ use framelog_protocol::{DatagramQueue, DecodeError, KeyRing, Member, RoomId};
 use framelog_replica_manager::ReplicaManager;
 use framelog_replication::{PrefixStatus, Restorer};
 use framelog_room::Room;
-use framelog_room_store::{HistoryConfig, HistoryStore};
+use framelog_room_store::{HistoryConfig, HistoryStore, is_legacy_batch};
 use rand::Rng;
 use rustc_hash::FxHashMap;
 
@@ -92,10 +92,11 @@ impl Node {
 
     /// Reads one durable WAL batch. All of them are given in order, before any other call.
     pub fn restore_batch(&mut self, sequence: u64, bytes: &[u8]) -> Result<(), DecodeError> {
+        let apply_record = if is_legacy_batch(bytes) { Restorer::apply_legacy_record } else { Restorer::apply_record };
         self.context.wal.restore_batch(sequence, bytes, |room_id, record| {
             let (_, restorer) = self.restorers.entry(room_id).or_insert_with(|| (sequence, Restorer::default()));
             restorer.set_sequence(sequence);
-            restorer.apply_record(record)
+            apply_record(restorer, record)
         })
     }
 

@@ -12,4 +12,5 @@ mod wal_rooms;
 
 pub use history::{HistoryConfig, HistoryCounters, HistoryHost, HistoryStore, PrefixUpdate, StepOutcome};
 pub use wal_batches::{WalBatches, count_c8de75d_boots};
+pub use wal_format::is_legacy_batch;
 pub use wal_rooms::WalRooms;

@@ -13,9 +13,16 @@ use framelog_protocol::{DecodeError, Reader, RoomId, Writer};
 use rustc_hash::FxHashMap;
 
 /// The records of version 2 have no dual-stack address, and version 3 has no attachments.
-const BATCH_VERSION: u8 = 4;
+const BATCH_VERSION: u8 = 5;
+/// Up to this version, a recovery by witnesses may have discarded entries that a record calls committed.
+const LAST_LEGACY_BATCH_VERSION: u8 = 4;
 pub(crate) const C8DE75D_BATCH_VERSION: u8 = 3;
 const FULL_ID_BATCH_VERSION: u8 = 1;
+
+/// Returns whether the records of `batch` need [`Restorer::apply_legacy_record`](framelog_replication::Restorer).
+pub fn is_legacy_batch(batch: &[u8]) -> bool {
+    batch.first().is_some_and(|version| *version <= LAST_LEGACY_BATCH_VERSION)
+}
 
 pub(crate) type ShortId = u16;
 
@@ -93,6 +100,14 @@ mod tests {
     use rand::{Rng, SeedableRng};
 
     use super::*;
+
+    #[test]
+    fn only_the_batches_of_earlier_releases_are_legacy() {
+        let mut batch = Vec::new();
+        BatchCodec::default().encode_record(&mut batch, RoomId(1), &[7], false);
+        assert!(!is_legacy_batch(&batch));
+        assert!((1..=4).all(|version| is_legacy_batch(&[version])));
+    }
 
     #[test]
     fn colliding_ids_resolve_from_each_rooms_first_full_record_in_every_suffix() {
