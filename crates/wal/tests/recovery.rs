@@ -125,3 +125,31 @@ fn another_format_version_is_an_error_and_nothing_is_deleted() {
     assert_eq!(error.to_string(), "WAL segment 1 has format version 9, but this build reads version 2");
     assert_eq!(list_files(directory.path()).len(), 1);
 }
+
+/// An append writes the last block again. See journal/rewritten-wal-block.md.
+#[test]
+fn a_write_that_leaves_each_sector_old_or_new_loses_no_synchronized_batch() {
+    const SECTOR_BYTES: usize = 512;
+    let (directory, random) = (tempfile::tempdir().unwrap(), &mut SmallRng::seed_from_u64(1));
+    let restore_nothing = |_, _: &[u8]| Ok::<_, Infallible>(());
+    let mut wal = Wal::open(Arc::new(RealFileSystem), directory.path(), usize::MAX, restore_nothing).unwrap().0;
+    let mut synced_batches = append_batches(&mut wal, 1, random);
+    let (path, mut torn_count) = (list_files(directory.path()).remove(0), 0);
+    for _ in 0..20 {
+        let mut bytes = fs::read(&path).unwrap();
+        let new_batches = append_batches(&mut wal, 30, random);
+        for (sector, new_sector) in bytes.chunks_mut(SECTOR_BYTES).zip(fs::read(&path).unwrap().chunks(SECTOR_BYTES)) {
+            if random.random() {
+                sector.copy_from_slice(new_sector);
+            }
+        }
+        let torn_directory = tempfile::tempdir().unwrap();
+        fs::write(torn_directory.path().join(path.file_name().unwrap()), bytes).unwrap();
+        let (_, batches, _) = open_wal(torn_directory.path());
+        assert!(batches.starts_with(&synced_batches));
+        synced_batches.extend(new_batches);
+        assert!(synced_batches.starts_with(&batches));
+        torn_count += usize::from(batches.len() < synced_batches.len());
+    }
+    assert!(torn_count >= 10, "{torn_count}");
+}
