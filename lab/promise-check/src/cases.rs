@@ -36,8 +36,27 @@ pub const CASES: &[Case] = &[
         server_count: 3,
         bootstrap_server_id: None,
         steps: &[
-            (12, |cluster| cluster.restart_majority(&[1, 2, 3], 2000)),
-            (15, |cluster| cluster.restart_majority(&[1, 2], 3000)),
+            (12, |cluster| cluster.restart_majority(&[1, 2, 3], 3, 2000)),
+            (15, |cluster| cluster.restart_majority(&[1, 2], 2, 3000)),
+        ],
+    },
+    Case {
+        name: "partial-restarts",
+        server_count: 3,
+        bootstrap_server_id: None,
+        steps: &[
+            (12, |cluster| cluster.restart_majority(&[1, 2], 1, 3000)),
+            (8, |cluster| cluster.start_servers([2])),
+            (7, |cluster| cluster.restart_majority(&[2, 3, 1], 2, 2000)),
+        ],
+    },
+    Case {
+        name: "power-losses",
+        server_count: 3,
+        bootstrap_server_id: None,
+        steps: &[
+            (12, |cluster| cluster.reboot_majority(&[1, 2, 3], 2000)),
+            (15, |cluster| cluster.reboot_majority(&[1, 2], 3000)),
         ],
     },
     Case {

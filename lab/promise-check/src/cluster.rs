@@ -26,6 +26,8 @@ pub struct Cluster<'a> {
     api: &'a LoadBalancer,
     bootstrap_server_id: Option<u8>,
     data_root: TempDir,
+    /// Has a subdirectory for each server, which stands for the memory of that server's host.
+    memory_root: TempDir,
     processes: BTreeMap<u8, Child>,
     faults: FaultRecord,
 }
@@ -44,6 +46,7 @@ impl<'a> Cluster<'a> {
             api,
             bootstrap_server_id,
             data_root,
+            memory_root: TempDir::new_in("/dev/shm")?,
             processes: BTreeMap::new(),
             faults: FaultRecord::default(),
         })
@@ -51,6 +54,10 @@ impl<'a> Cluster<'a> {
 
     fn get_data_directory(&self, server_id: u8) -> PathBuf {
         self.data_root.path().join(server_id.to_string())
+    }
+
+    fn get_marker_directory(&self, server_id: u8) -> PathBuf {
+        self.memory_root.path().join(server_id.to_string())
     }
 
     pub fn start_servers(&mut self, server_ids: impl IntoIterator<Item = u8>) -> Result<()> {
@@ -64,6 +71,7 @@ impl<'a> Cluster<'a> {
                 .arg(self.get_data_directory(server_id))
                 .args(self.bootstrap_server_id.map(|id| format!("--bootstrap-address={}:7700", get_server_ip(id))))
                 .envs([("FRAMELOG_CLUSTER_SECRET", CLUSTER_SECRET), ("FRAMELOG_API_KEY", API_KEY)])
+                .env("FRAMELOG_MARKER_DIRECTORY", self.get_marker_directory(server_id))
                 .stderr(File::options().create(true).append(true).open(log_path)?)
                 .spawn()
                 .with_context(|| format!("cannot run {}", self.binary.display()))?;
@@ -112,12 +120,24 @@ impl<'a> Cluster<'a> {
         self.send_signal(server_id, Signal::CONT)
     }
 
-    /// Kills a majority and restarts it after `duration_ms`.
-    pub fn restart_majority(&mut self, server_ids: &[u8], duration_ms: u64) -> Result<()> {
+    /// Kills a majority, and restarts the first `restart_count` of it after `duration_ms`. The hosts keep their markers.
+    pub fn restart_majority(&mut self, server_ids: &[u8], restart_count: usize, duration_ms: u64) -> Result<()> {
         self.terminate_servers(server_ids, Signal::KILL)?;
+        self.start_servers_after_pause(&server_ids[..restart_count], duration_ms)?;
+        self.faults.partial_restarts_ms.extend((restart_count < server_ids.len()).then(get_now_ms));
+        Ok(())
+    }
+
+    /// Kills a majority, deletes its markers as a power loss does, and restarts it after `duration_ms`.
+    pub fn reboot_majority(&mut self, server_ids: &[u8], duration_ms: u64) -> Result<()> {
+        self.terminate_servers(server_ids, Signal::KILL)?;
+        server_ids.iter().try_for_each(|&server_id| fs::remove_dir_all(self.get_marker_directory(server_id)))?;
+        self.start_servers_after_pause(server_ids, duration_ms)
+    }
+
+    fn start_servers_after_pause(&mut self, server_ids: &[u8], duration_ms: u64) -> Result<()> {
         let start_us = get_now_us();
         sleep_ms(duration_ms);
-        self.faults.restart_indices.push(self.faults.pauses_us.len());
         self.faults.pauses_us.push(start_us..get_now_us());
         self.start_servers(server_ids.iter().copied())
     }

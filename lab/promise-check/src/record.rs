@@ -145,8 +145,8 @@ pub struct RoomRecord {
 pub struct FaultRecord {
     /// When no majority was running and connected.
     pub pauses_us: Vec<Range<u64>>,
-    /// The indices in `pauses_us` of those that ended with a restart of the majority.
-    pub restart_indices: Vec<usize>,
+    /// When servers restarted beside one that stayed down.
+    pub partial_restarts_ms: Vec<u64>,
     /// When one server was cut off from all others.
     pub isolations_us: Vec<(IpAddr, Range<u64>)>,
     /// Unplanned exits, failed drains and servers that did not become ready.

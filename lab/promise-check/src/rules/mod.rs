@@ -13,8 +13,9 @@ use crate::record::{
 const MAX_STALL_MS: u64 = 300;
 const MAX_SEATED_ABSENCE_MS: u64 = 19_500;
 const MIN_REFUSED_ABSENCE_MS: u64 = 21_000;
-const MAX_SEAT_WAIT_MS: u64 = 21_000;
 const MAX_CREATION_MS: u64 = 1000;
+/// The guarantees exclude keyed creations for this long if a server is down while restarted ones catch up.
+const MAX_KEY_OUTAGE_MS: u64 = 15_000;
 const MAX_RESPONSE_MS: u64 = 5000;
 const PREDICTION_WINDOW_FRAMES: u32 = 30;
 // The promises give no figures for the following limits.
@@ -94,24 +95,8 @@ macro_rules! require {
 
 impl RoomChecker<'_> {
     fn is_paused(&self, time_ms: u64) -> bool {
-        let pauses = self.faults.pauses_us.iter().map(|pause| pause.start / 1000..pause.end / 1000);
-        pauses.enumerate().any(|(index, pause)| {
-            let is_restart = self.faults.restart_indices.contains(&index);
-            let end_ms = if is_restart { self.get_wait_end_ms(&pause) } else { pause.end };
-            pause.start <= time_ms + MAX_INJECTION_MS && time_ms < end_ms + MAX_RESUME_MS
-        })
-    }
-
-    /// Returns when the room's last player is back after `pause_ms`, or its recovery stops waiting for that.
-    fn get_wait_end_ms(&self, pause_ms: &Range<u64>) -> u64 {
-        let may_exist = self.room.calls.first().is_some_and(|call| call.time_ms.start <= pause_ms.start);
-        let absences_ms = self.room.clients.iter().filter_map(|client| client.absence_ms.as_ref());
-        let return_ms = match self.room.behavior {
-            _ if !may_exist => None,
-            Behavior::NeverJoins => Some(u64::MAX),
-            _ => absences_ms.filter(|time_ms| time_ms.start <= pause_ms.end).map(|time_ms| time_ms.end).max(),
-        };
-        return_ms.unwrap_or(0).clamp(pause_ms.end, pause_ms.end + MAX_SEAT_WAIT_MS)
+        let mut pauses = self.faults.pauses_us.iter().map(|pause| pause.start / 1000..pause.end / 1000);
+        pauses.any(|pause| pause.start <= time_ms + MAX_INJECTION_MS && time_ms < pause.end + MAX_RESUME_MS)
     }
 
     /// Returns the part of `time_ms` outside pauses and stalls of the clients' thread.
@@ -253,15 +238,20 @@ impl RoomChecker<'_> {
 
     fn check_calls(&mut self) {
         require!(self, "P20", self.room.room_ids.len() == 1, "the idempotency key must create exactly one room");
-        let mut is_created = false;
+        let (mut is_created, restarts_ms) = (false, &self.faults.partial_restarts_ms);
         for call in &self.room.calls {
             require!(self, "P31", call.status != Some(404), "{call:?}");
             require!(self, "api", matches!(call.status, None | Some(200 | 201 | 404 | 409 | 503)), "{call:?}");
             let duration_ms = self.count_running_ms(call.time_ms.clone());
             if call.is_server_healthy {
                 require!(self, "api", call.status.is_some() && duration_ms <= MAX_RESPONSE_MS, "{call:?}");
-                if !is_created && !call.time_ms.clone().chain([call.time_ms.end]).any(|time_ms| self.is_paused(time_ms))
-                {
+                let is_excused = |time_ms| {
+                    self.is_paused(time_ms)
+                        || restarts_ms
+                            .iter()
+                            .any(|start_ms| (*start_ms..start_ms + MAX_KEY_OUTAGE_MS).contains(&time_ms))
+                };
+                if !is_created && !call.time_ms.clone().chain([call.time_ms.end]).any(is_excused) {
                     require!(self, "P35", call.status == Some(201) && duration_ms <= MAX_CREATION_MS, "{call:?}");
                 }
             }
