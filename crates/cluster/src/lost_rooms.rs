@@ -96,7 +96,7 @@ impl State {
     }
 
     /// Returns `None` unless the local replica has a verdict, or a partial replay is the latest that this node knows.
-    pub fn describe_lost_room(&self, context: &Context, room_id: RoomId) -> Option<Reply> {
+    pub fn describe_lost_room(&mut self, context: &Context, room_id: RoomId) -> Option<Reply> {
         let stuck_replica = context.host.get_stuck_replica(room_id);
         if stuck_replica.is_none() && context.host.has_replica(room_id) {
             return None;
@@ -108,6 +108,10 @@ impl State {
         });
         let (commit_length, verdict) = stuck_replica.map_or((0, None), |stuck| (stuck.commit_length, stuck.verdict));
         let is_replay_current = replay.is_some_and(|replay| replay.length >= commit_length);
+        if verdict.is_some_and(|verdict| verdict.has_longest_prefix) && !is_replay_current {
+            // The caller may ask for the partial replay next, which only this node's own search creates.
+            self.locate_room(room_id);
+        }
         (verdict.is_some() || is_replay_current).then_some(Reply::Lost { verdict, replay })
     }
 

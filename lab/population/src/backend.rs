@@ -126,7 +126,12 @@ impl Backend {
                 return Some((seat, token));
             }
             // The record judges whether the room may have ended or been lost.
-            (_, ApiResponse::Error(ApiError::RoomNotFound | ApiError::Control(ControlError::RoomEnded))) => {
+            (
+                _,
+                ApiResponse::Error(
+                    ApiError::RoomNotFound | ApiError::RoomLost { .. } | ApiError::Control(ControlError::RoomEnded),
+                ),
+            ) => {
                 (self.commands, self.kick) = (None, None);
             }
             (request, response) => panic!("the room API answered {request:?} with {response:?}"),

@@ -4,6 +4,7 @@ mod clock_jumps;
 mod degraded_recoveries;
 mod former_members;
 mod lobbies;
+mod lost_rooms;
 mod prefix_failures;
 mod readiness;
 mod redirects;
