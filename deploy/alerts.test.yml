@@ -22,6 +22,8 @@ tests:
       - { series: 'framelog_client_address_unreachable{instance="healthy"}', values: 0x17 1x2 }
       - { series: 'framelog_client_address_duplicate{instance="failing"}', values: 0x20 }
       - { series: 'framelog_client_address_duplicate{instance="healthy"}', values: 0x20 }
+      - { series: 'framelog_drain_blocked{instance="failing"}', values: 1x20 }
+      - { series: 'framelog_drain_blocked{instance="healthy"}', values: 0x20 }
       - { series: 'framelog_unhealthy{instance="failing"}', values: 1x20 }
       - { series: 'framelog_unhealthy{instance="healthy"}', values: 0x17 1x2 }
       - { series: 'framelog_false_suspicions_total{instance="failing"}', values: 0+1x60 }
@@ -73,6 +75,11 @@ tests:
         exp_alerts:
           - exp_labels: { instance: failing, severity: warning }
             exp_annotations: { summary: "fdatasync on failing takes over 8 ms at p99." }
+      - alertname: FramelogDrainBlocked
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: critical }
+            exp_annotations: { summary: "No server takes over what failing holds, and killing it would lose that." }
       - alertname: FramelogUnhealthy
         eval_time: 5m
         exp_alerts:

@@ -24,6 +24,10 @@ groups:
         for: 1m
         labels: { severity: critical }
         annotations: { summary: "{{ $value }} rooms led by {{ $labels.instance }} would pause at one more failure." }
+      - alert: FramelogDrainBlocked
+        expr: framelog_drain_blocked > 0
+        labels: { severity: critical }
+        annotations: { summary: "No server takes over what {{ $labels.instance }} holds, and killing it would lose that." }
       - alert: FramelogRoomsLost
         expr: >-
           increase(framelog_lost_rooms_total[15m]) > 0

@@ -79,7 +79,7 @@ pub struct Driver {
 }
 
 impl Driver {
-    /// The node exits once it is drained, or its drain has made no progress for `timeout_us`.
+    /// The node exits once it is drained, or all servers drain. After `timeout_us` without progress, it reports why.
     pub fn begin_drain(&mut self, now_us: u64, node: &mut Node, timeout_us: u64) {
         self.drain_timeout_us = Some(timeout_us);
         node.begin_drain(now_us);
@@ -156,7 +156,7 @@ impl Driver {
             if let Some(failure) = node.get_failure() {
                 return Some(NextTurn::Never(Exit::Failed(failure)));
             }
-            let drain_failure = self.find_drain_failure(node);
+            let drain_failure = self.find_drain_failure(node).filter(DrainError::requires_exit);
             let is_drained = self.drain_timeout_us.is_some() && node.is_drained();
             if !(self.is_stopped || is_drained || drain_failure.is_some()) {
                 return None;

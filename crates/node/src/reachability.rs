@@ -25,6 +25,8 @@ pub(crate) struct Reachability {
     probe_count: u32,
     next_probe_us: u64,
     has_duplicate: bool,
+    /// The other node receives datagrams for the address too, so it is local to each machine, or shared.
+    has_proven_duplicate: bool,
     /// A datagram for the advertised address has arrived here at some time.
     is_address_proven: bool,
     /// These three cover the current cycle.
@@ -47,6 +49,7 @@ impl Reachability {
             probe_count: 0,
             next_probe_us: 0,
             has_duplicate: false,
+            has_proven_duplicate: false,
             is_address_proven: false,
             has_heard_client: false,
             playing_player_count: 0,
@@ -104,6 +107,11 @@ impl Reachability {
         self.probe_count *= u32::from(has_duplicate);
     }
 
+    /// Sets whether a node that advertises the same address, and stays, has received a datagram for it.
+    pub fn set_proven_duplicate(&mut self, has_proven_duplicate: bool) {
+        self.has_proven_duplicate = has_proven_duplicate;
+    }
+
     /// Returns a datagram to send to the advertised address. Of two nodes that advertise it, one gets its own back.
     pub fn poll_probe(&mut self, now_us: u64) -> Option<&[u8]> {
         if !self.has_duplicate || self.is_address_proven || now_us < self.next_probe_us {
@@ -121,7 +129,7 @@ impl Reachability {
     }
 
     pub fn get_state(&self) -> ClientAddressState {
-        if self.probe_count > 1 && !self.is_address_proven {
+        if self.probe_count > 1 && !self.is_address_proven || self.has_proven_duplicate {
             ClientAddressState::Duplicate
         } else if self.silent_cycle_count >= SILENT_CYCLE_LIMIT || self.partial_until_us.is_some() {
             ClientAddressState::Unreachable

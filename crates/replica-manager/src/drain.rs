@@ -1,5 +1,5 @@
 //! A drain is complete when servers that are not draining have acknowledged everything that the node held. Elapsed
-//! time can only make it fail. See journal/drains.md.
+//! time only makes it report what blocks it. See journal/drains.md.
 
 mod redirects;
 
@@ -87,6 +87,13 @@ pub struct DrainError {
     remainder: Remainder,
 }
 
+impl DrainError {
+    /// Returns whether the node must exit with this error. Otherwise it keeps serving, and its drain may yet complete.
+    pub fn requires_exit(&self) -> bool {
+        matches!(self.cause, FailureCause::NoServerStays | FailureCause::Interrupted)
+    }
+}
+
 impl fmt::Display for DrainError {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         let cause = match self.cause {
@@ -97,12 +104,11 @@ impl fmt::Display for DrainError {
             FailureCause::UnsyncedBoot => "no WAL sync has completed since the start; check the disk".to_owned(),
             FailureCause::Interrupted => "the server was told to stop".to_owned(),
         };
-        let items = self.remainder;
-        write!(
-            formatter,
-            "the drain is incomplete, because {cause}. Not handed over: {items}. Keep the data directory and start \
-             this server again to make them available"
-        )
+        let (state, advice) = match self.requires_exit() {
+            true => ("incomplete", "Keep the data directory and start this server again to make them available"),
+            false => ("blocked", "This server keeps serving until others can take them, or all servers drain"),
+        };
+        write!(formatter, "the drain is {state}, because {cause}. Not handed over: {}. {advice}", self.remainder)
     }
 }
 
@@ -116,6 +122,8 @@ struct Progress {
     /// As of the latest maintenance step.
     remainder: Remainder,
     is_complete: bool,
+    /// The lowest sum of live replicas and led rooms after a move.
+    min_role_count: usize,
     transfer_progress_total: u64,
     pending_publication_count: Option<usize>,
 }
@@ -161,6 +169,7 @@ impl Drain {
             logged_us: now_us,
             remainder: self.measure_remainder(view, cluster, redundancy),
             is_complete: false,
+            min_role_count: usize::MAX,
             transfer_progress_total: 0,
             pending_publication_count: None,
         });
@@ -180,11 +189,16 @@ impl Drain {
     pub fn find_failure(&self, view: NodeView, cluster: &Cluster, timeout_us: u64) -> Option<DrainError> {
         let Progress { progress_us, remainder, .. } = *self.progress.as_ref()?;
         let idle_us = view.now_us.saturating_sub(progress_us);
-        let has_clients = remainder.has_live_rooms || remainder.undelivered_room_count > 0;
+        // A live room has other servers. If the member list lacks them, they are silent and have confirmed nothing.
+        let local_server_id = view.get_local().id.node_id.server_id;
+        let has_unknown_servers = || {
+            remainder.has_live_rooms
+                && cluster.iter_known_members().all(|member| member.id.node_id.server_id == local_server_id)
+        };
         if !view.wal.is_boot_durable() {
             // The node has no contact with its peers, so even an empty remainder cannot complete the drain.
             (idle_us >= timeout_us).then_some(DrainError { cause: FailureCause::UnsyncedBoot, remainder })
-        } else if idle_us >= MOVE_TIMEOUT_US && !has_clients && cluster.is_whole_cluster_leaving() {
+        } else if idle_us >= MOVE_TIMEOUT_US && cluster.is_whole_cluster_leaving() && !has_unknown_servers() {
             self.build_error(FailureCause::NoServerStays)
         } else {
             self.build_error(FailureCause::NoProgress { timeout_us }).filter(|_| idle_us >= timeout_us)
@@ -224,7 +238,11 @@ impl Drain {
             .is_none_or(|count| drain.pending_publication_count.is_none_or(|previous_count| count < previous_count));
         // These waits end by themselves, one reconnect window after a move or after a client's last progress.
         let is_awaiting_clients = remainder.has_redirects || remainder.undelivered_room_count > 0;
-        let has_progressed = transfer_progress_total > drain.transfer_progress_total
+        // A room whose players reach only this node returns after each move, which is no progress.
+        let role_count = view.iter_live_rooms().map(|summary| 1 + usize::from(summary.is_live_and_led())).sum();
+        let has_moved = self.last_move_us > drain.progress_us && role_count < drain.min_role_count;
+        let has_progressed = has_moved
+            || transfer_progress_total > drain.transfer_progress_total
             || !remainder.has_live_rooms
                 && (remainder.count_items() < drain.remainder.count_items()
                     || remainder.has_directory_records && has_published
@@ -232,7 +250,8 @@ impl Drain {
         *drain = Progress {
             start_us: drain.start_us,
             logged_us: drain.logged_us,
-            progress_us: if has_progressed { now_us } else { drain.progress_us.max(self.last_move_us) },
+            progress_us: if has_progressed { now_us } else { drain.progress_us },
+            min_role_count: if has_moved { role_count } else { drain.min_role_count },
             remainder,
             is_complete: remainder == Remainder::default() && now_us >= self.last_move_us + quiet_us,
             transfer_progress_total,

@@ -30,5 +30,6 @@ pub use leaderless_rooms::{describe_stuck_replica, find_silent_member, must_refu
 pub use manager::ReplicaManager;
 pub use message::RepairMessage;
 pub use readiness::{ReadinessBlocker, ReadinessError};
+pub use redundancy::PLAYER_SILENCE_TIMEOUT_US;
 pub use room_summary::{LengthSamples, RoomSummary};
 pub use view::{NodeView, Rooms};

@@ -43,6 +43,9 @@ impl ReplicaManager {
             RepairMessage::PrefixFailure { room_id } => {
                 self.repair.replacements.handle_prefix_failure(room_id, sender.id)
             }
+            RepairMessage::HeardPlayers { room_id, seats } => {
+                self.redundancy.add_heard_players(now_us, sender.id, room_id, seats)
+            }
             RepairMessage::ReservationRequest(request) => {
                 let can_lead = |cluster: &Cluster, cost| self.balance.can_lead_returning_rooms(view, cluster, cost);
                 let mut environment = Environment::new(view, cluster, &self.redundancy);

@@ -1,7 +1,7 @@
 //! What nodes tell each other about the copies of their rooms. Each request is repeated until it is answered.
 
 use framelog_cluster::ReplicaPriority;
-use framelog_protocol::{DecodeError, Member, MemberId, Reader, RoomId, Writer};
+use framelog_protocol::{DecodeError, Member, MemberId, Reader, RoomId, SeatSet, Writer};
 
 use crate::ReadinessBlocker;
 
@@ -16,6 +16,7 @@ const READINESS_REPLY: u8 = 7;
 const UNREACHED_REPLICA: u8 = 8;
 const DRAIN_POSTPONEMENT: u8 = 9;
 const PREFIX_FAILURE: u8 = 10;
+const HEARD_PLAYERS: u8 = 11;
 
 /// A leader's question whether the recipient can take a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -113,6 +114,11 @@ pub enum RepairMessage {
     UnreachedReplica {
         room_id: RoomId,
     },
+    /// The sender hears the players of `seats`. The voters of a room tell each other that while one of them drains.
+    HeardPlayers {
+        room_id: RoomId,
+        seats: SeatSet,
+    },
 }
 
 impl RepairMessage {
@@ -168,6 +174,11 @@ impl RepairMessage {
                 writer.write_u8(UNREACHED_REPLICA);
                 writer.write_u64(room_id.0);
             }
+            Self::HeardPlayers { room_id, seats } => {
+                writer.write_u8(HEARD_PLAYERS);
+                writer.write_u64(room_id.0);
+                writer.write_u16(seats.0);
+            }
             Self::PrefixProgress { room_id, missing_count } => {
                 writer.write_u8(PREFIX_PROGRESS);
                 writer.write_u64(room_id.0);
@@ -199,6 +210,9 @@ impl RepairMessage {
             DRAIN_POSTPONEMENT => Self::DrainPostponement,
             PREFIX_FAILURE => Self::PrefixFailure { room_id: RoomId(reader.read_u64()?) },
             UNREACHED_REPLICA => Self::UnreachedReplica { room_id: RoomId(reader.read_u64()?) },
+            HEARD_PLAYERS => {
+                Self::HeardPlayers { room_id: RoomId(reader.read_u64()?), seats: SeatSet(reader.read_u16()?) }
+            }
             PREFIX_PROGRESS => {
                 Self::PrefixProgress { room_id: RoomId(reader.read_u64()?), missing_count: reader.read_u32()? }
             }

@@ -9,7 +9,7 @@ use std::collections::BTreeSet;
 
 use framelog_cluster::Cluster;
 use framelog_peer::Peer;
-use framelog_protocol::{Member, MemberId, RoomId};
+use framelog_protocol::{Member, MemberId, RoomId, SeatSet};
 use rustc_hash::FxHashMap;
 
 use crate::{Action, NodeView, RepairMessage, RoomSummary};
@@ -17,6 +17,8 @@ use crate::{Action, NodeView, RepairMessage, RoomSummary};
 const REPORT_INTERVAL_US: u64 = 100_000;
 /// A report holds until this many have been lost in a row.
 const REPORT_LIFETIME_US: u64 = 5 * REPORT_INTERVAL_US;
+/// A player sends a keepalive to each replica every 3 s, and repeats it until it is answered.
+pub const PLAYER_SILENCE_TIMEOUT_US: u64 = 4_000_000;
 /// A silence of this length counts against a node's stability. A shorter one may be a false alarm.
 const MIN_OUTAGE_US: u64 = 500_000;
 
@@ -38,6 +40,8 @@ pub(crate) struct Redundancy {
     suspicions: FxHashMap<(MemberId, MemberId), u64>,
     /// Keyed by the leader and a room that it led when it confirmed.
     drain_confirmations: FxHashMap<(MemberId, RoomId), u64>,
+    /// The seats that a voter hears, keyed by that voter and the room.
+    heard_players: FxHashMap<(MemberId, RoomId), (SeatSet, u64)>,
     /// When this node last sent its own reports.
     sent_us: u64,
 }
@@ -62,6 +66,23 @@ impl Redundancy {
 
     pub fn remove_drain_confirmations(&mut self, leader_id: MemberId) {
         self.drain_confirmations.retain(|(sender_id, _), _| *sender_id != leader_id);
+    }
+
+    pub fn add_heard_players(&mut self, now_us: u64, voter_id: MemberId, room_id: RoomId, seats: SeatSet) {
+        self.heard_players.insert((voter_id, room_id), (seats, now_us + REPORT_LIFETIME_US));
+    }
+
+    /// Returns whether the draining `voter_id` hears a player that no other voter hears, or has yet to report.
+    pub fn has_dependent_player(&self, view: NodeView, summary: RoomSummary, voter_id: MemberId) -> bool {
+        let get_heard_seats = |id: MemberId, timeout_us: u64| match id == view.get_local().id {
+            true => Some(summary.room.get_heard_seats(view.now_us.saturating_sub(timeout_us))),
+            false => self.heard_players.get(&(id, summary.room_id)).map(|(seats, _)| *seats),
+        };
+        let others = summary.get_replica().get_members().filter(|voter| voter.id != voter_id);
+        let other_seats = others.filter_map(|voter| get_heard_seats(voter.id, PLAYER_SILENCE_TIMEOUT_US));
+        let other_seats = SeatSet(other_seats.fold(0, |bits, seats| bits | seats.0));
+        // A former leader has heard a player that has just gone up to 3 s later than its followers.
+        get_heard_seats(voter_id, PLAYER_SILENCE_TIMEOUT_US / 4).is_none_or(|seats| !seats.is_subset(other_seats))
     }
 
     /// Returns why the copy of `voter_id` does not count. This node must lead the room.
@@ -137,12 +158,15 @@ impl Redundancy {
             && replica.get_members().all(|voter| voter.id == leaving_id || is_staying(voter))
     }
 
-    /// Returns whether this draining node has no vote, or another leader has confirmed that the other two copies count.
+    /// Returns whether this draining node has no vote, or another leader has confirmed that the other two copies count,
+    /// and the players reach one of them.
     pub fn is_replica_handed_over(&self, view: NodeView, summary: RoomSummary) -> bool {
         let (room_id, replica) = (summary.room_id, summary.get_replica());
         let is_confirmed = |leader: &Member| self.drain_confirmations.contains_key(&(leader.id, room_id));
         !replica.is_voter(view.get_local().id)
-            || !replica.is_changing_membership() && replica.get_leader().is_some_and(is_confirmed)
+            || !replica.is_changing_membership()
+                && replica.get_leader().is_some_and(is_confirmed)
+                && !self.has_dependent_player(view, summary, view.get_local().id)
     }
 
     /// Tells the peers whom this node suspects, and each draining peer whether it may exit. `is_moving` holds for a room
@@ -160,6 +184,7 @@ impl Redundancy {
         let previous_us = std::mem::replace(&mut self.sent_us, now_us);
         self.suspicions.retain(|_, expiry_us| now_us < *expiry_us);
         self.drain_confirmations.retain(|_, expiry_us| now_us < *expiry_us);
+        self.heard_players.retain(|_, (_, expiry_us)| now_us < *expiry_us);
         let peers = view.detector.get_peers().filter(|peer| peer.is_monitored(now_us));
         let (suspects, live_peers): (Vec<_>, Vec<_>) = peers.partition(|peer| peer.suspected_since_us.is_some());
         let mut messages = Vec::new();
@@ -179,6 +204,17 @@ impl Redundancy {
                     .filter(|summary| self.is_dispensable(view, *summary, peer.member.id))
                     .map(|summary| summary.room_id);
                 messages.extend(room_ids.map(|room_id| (peer.member, RepairMessage::DrainConfirmation { room_id })));
+            }
+        }
+        if view.get_condition().is_draining || live_peers.iter().any(|peer| peer.condition.is_draining) {
+            for summary in view.iter_live_rooms() {
+                let is_draining = |peer: &Peer| peer.condition.is_draining;
+                if view.get_condition().is_draining || view.iter_voter_peers(summary).any(is_draining) {
+                    let seats = summary.room.get_heard_seats(now_us.saturating_sub(PLAYER_SILENCE_TIMEOUT_US));
+                    let message = RepairMessage::HeardPlayers { room_id: summary.room_id, seats };
+                    let recipients = view.iter_voter_peers(summary).filter(|peer| peer.suspected_since_us.is_none());
+                    messages.extend(recipients.map(|peer| (peer.member, message)));
+                }
             }
         }
         // If most servers are silent, the fault is probably this node's. A live server may have silent earlier boots.

@@ -187,7 +187,8 @@ impl Repair {
             let is_unstable = cluster.is_unstable(member.id.node_id);
             let is_unreached = self.unreached.is_reporting(now_us, summary.room_id, member.id);
             let is_fit = peer.condition.is_fit() && !self.replacements.has_prefix_failure(summary.room_id, member.id);
-            if defect.is_none() && is_fit && !is_unstable && !is_unreached {
+            let is_needed = peer.condition.is_draining && redundancy.has_dependent_player(view, summary, member.id);
+            if defect.is_none() && (is_needed || is_fit && !is_unstable && !is_unreached) {
                 return None;
             }
             let has_unusable_address = is_unreached || cluster.has_unusable_address(member);

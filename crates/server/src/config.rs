@@ -106,7 +106,7 @@ pub struct ServeOptions {
     /// How long results and replays of ended rooms are kept, and never less than 60 [default: 3600]
     #[arg(long, env = "FRAMELOG_RETENTION_S", value_name = "SECONDS")]
     pub retention_s: Option<u32>,
-    /// How long a drain after SIGTERM may make no progress before the server exits with an error [default: 25]
+    /// How long a drain after SIGTERM may make no progress before the server reports what blocks it [default: 25]
     #[arg(long, env = "FRAMELOG_DRAIN_TIMEOUT_S", value_name = "SECONDS")]
     pub drain_timeout_s: Option<u32>,
     /// Network back end [default: socket]

@@ -105,6 +105,7 @@ impl<RecordDrain> EventLoop<RecordDrain> {
         ThreadSnapshot {
             readiness: node.check_readiness(),
             is_overloaded: driver.is_overloaded(),
+            drain_blocker: driver.find_drain_failure(node),
             node: node.get_metrics(),
             event_loop: self.metrics.clone(),
             wal: self.io.wal.get_metrics().clone(),

@@ -6,8 +6,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use framelog_cluster::ClientAddressState;
+use framelog_fs::DiskSpace;
 use framelog_net::DatagramSocket;
-use framelog_node::{NodeMetrics, ReadinessError};
+use framelog_node::{DrainError, NodeMetrics, ReadinessError};
 use framelog_protocol::DatagramQueue;
 use prometheus_client::collector::Collector;
 use prometheus_client::encoding::{DescriptorEncoder, EncodeMetric, text};
@@ -90,6 +91,10 @@ impl Default for WalMetrics {
 }
 
 impl WalMetrics {
+    pub fn has_synced_batch(&self) -> bool {
+        self.written_bytes.get() > 0
+    }
+
     pub fn record_batch(&self, byte_count: usize, duration: Duration, segment_count: usize) {
         self.written_bytes.inc_by(byte_count as u64);
         self.segment_count.store(segment_count as u64, Relaxed);
@@ -119,11 +124,20 @@ pub(crate) struct DiskMetrics {
     pub is_outdated: Gauge,
 }
 
+impl DiskMetrics {
+    /// Returns whether the latest measurement left less than the space that is reserved for the WAL.
+    pub fn is_disk_full(&self) -> bool {
+        let [available_bytes, total_bytes] = [&self.available_bytes, &self.size_bytes].map(|gauge| gauge.get() as u64);
+        available_bytes < DiskSpace { available_bytes, total_bytes }.get_reserved_bytes()
+    }
+}
+
 /// The state of one server thread at one instant.
 #[derive(Clone, Debug)]
 pub(crate) struct ThreadSnapshot {
     pub readiness: Result<(), ReadinessError>,
     pub is_overloaded: bool,
+    pub drain_blocker: Option<DrainError>,
     pub node: NodeMetrics,
     pub event_loop: LoopMetrics,
     pub wal: WalMetrics,
@@ -136,6 +150,7 @@ type MetricDefinition<T = u64> = (&'static str, &'static str, fn(&ThreadSnapshot
 const GAUGES: &[MetricDefinition] = &[
     ("ready", "1 if the thread can create rooms and has its copies again after a start", |thread| thread.readiness.is_ok().into()),
     ("draining", "1 after SIGTERM", |thread| thread.node.is_draining.into()),
+    ("drain_blocked", "1 while the drain has made no progress for --drain-timeout-s", |thread| thread.drain_blocker.is_some().into()),
     ("overloaded", "1 while the event loop is too busy to accept rooms", |thread| thread.is_overloaded.into()),
     ("unhealthy", "1 while the thread stalls or its disk or links are slow", |thread| thread.node.is_unhealthy.into()),
     ("client_address_unreachable", "1 while players reach other replicas of this thread's rooms, and not this one", |thread| (thread.node.client_address_state == ClientAddressState::Unreachable).into()),

@@ -131,7 +131,7 @@ pub async fn serve(
     let router = build_router(threads.clone(), config.api_keys.clone(), context.disk_metrics.clone());
     let drain_on_request = async {
         wait_for_stop_request().await;
-        drain_threads(&threads, config.drain_timeout, wait_for_stop_request()).await
+        drain_threads(&threads, config.drain_timeout, &context.disk_metrics, wait_for_stop_request()).await
     };
     let result = tokio::select! {
         Some(failure) = failures.recv() => Err(failure),

@@ -25,7 +25,7 @@ pub(crate) enum Command {
     SetDiskSpace(DiskSpace),
     /// No quarantined WAL is left that could name a history file.
     ReleaseUnknownHistoryFiles,
-    /// Hand everything over, or fail after `timeout` without progress. Then report `failure` and end the event loop.
+    /// Hand everything over, report `failure` and end the event loop. After `timeout` without progress, snapshots say why.
     Drain {
         timeout: Duration,
         failure: oneshot::Sender<Option<DrainError>>,

@@ -57,3 +57,30 @@ fn an_empty_disk_is_not_ready_while_only_two_servers_run() {
     let _third_server = TestServer::start(&options[2]);
     server.wait_for_success("/readyz");
 }
+
+#[test]
+fn a_blocked_drain_reports_its_cause_and_keeps_serving_until_all_servers_drain() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = build_options(3, directory.path());
+    options.iter_mut().for_each(|options| options.drain_timeout_s = Some(1));
+    let mut servers = start_cluster(&options);
+    let (_, mut players) = servers[0].create_match();
+    common::play_frames(&mut players, 10);
+    servers[2].request_drain();
+    common::play_until("the first drain ends", &mut players, |_| servers[2].has_exited());
+    assert_eq!(servers.remove(2).wait_for_exit(), None);
+
+    servers[1].request_drain();
+    common::play_until("the second drain is blocked", &mut players, |_| {
+        assert!(!servers[1].has_exited(), "the match has lost its majority");
+        common::get_thread_metrics(&servers[1], "framelog_drain_blocked") == [1.0]
+    });
+    common::play_frames(&mut players, 360);
+    let message = servers[1].call("GET", "/readyz", "").json["error"]["message"].to_string();
+    assert!(message.contains("--drain-timeout-s") && message.contains("live rooms"), "{message}");
+
+    servers[0].request_drain();
+    for server in servers {
+        assert!(server.wait_for_exit().unwrap().contains("all other servers are draining"));
+    }
+}

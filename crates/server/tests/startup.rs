@@ -86,6 +86,7 @@ fn every_waiting_client_is_told_to_reconnect_before_the_first_turn() {
 struct FullDisk {
     name_part: &'static str,
     has_space: AtomicBool,
+    is_reported_as_full: bool,
     refusal_count: AtomicUsize,
 }
 
@@ -123,7 +124,9 @@ impl FileSystem for FullDisk {
     }
 
     fn get_disk_space(&self, path: &Path) -> io::Result<DiskSpace> {
-        RealFileSystem.get_disk_space(path)
+        let space = RealFileSystem.get_disk_space(path)?;
+        let is_full = self.is_reported_as_full && !self.has_space.load(Relaxed);
+        Ok(DiskSpace { available_bytes: if is_full { 0 } else { space.available_bytes }, ..space })
     }
 }
 
@@ -221,4 +224,14 @@ fn a_thread_that_is_removed_and_restored_refuses_no_player_of_its_ended_rooms() 
         servers.extend(common::start_cluster(&options[2..]));
     }
     join_rooms();
+}
+
+#[test]
+fn a_start_that_waits_for_space_ends_on_a_drain_request() {
+    let directory = tempfile::tempdir().unwrap();
+    let disk = Arc::new(FullDisk { name_part: ".wal", is_reported_as_full: true, ..FullDisk::default() });
+    let server = TestServer::start_with_io(&build_options(1, directory.path())[0], Arc::new(FullDiskIo(disk.clone())));
+    wait_until("the write is repeated", || disk.refusal_count.load(Relaxed) >= 2);
+    server.request_drain();
+    assert!(server.wait_for_exit().unwrap().contains("--data-directory was full"));
 }

@@ -186,12 +186,12 @@ fn one_of_three_servers_drains_while_rooms_are_created() {
 }
 
 #[test]
-fn a_drain_times_out_if_the_boot_record_is_never_synced() {
+fn a_drain_is_reported_as_blocked_if_the_boot_record_is_never_synced() {
     let mut simulation = start_cluster(3, 1, &format!("{SMALL_ROOM}, match_length_s = 6"));
     simulation.start_server(3, DiskState::Empty);
     let node = &mut simulation.servers[3].threads[0].node;
     node.begin_drain(SECOND_US);
     node.advance(7 * SECOND_US);
-    let error = node.find_drain_failure(5 * SECOND_US).expect("the drain fails at its timeout");
+    let error = node.find_drain_failure(5 * SECOND_US).expect("the drain is reported at its timeout");
     assert!(error.to_string().contains("WAL"), "{error}");
 }

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 
 use framelog_client::{Checkpoint, SessionConfig, SessionError, SessionState, UnreachableCause};
 use framelog_runner::ChildProcess;
-use framelog_server::api::{CreateRoomRequest, CreateRoomResponse};
+use framelog_server::api::{ClientAddressState, CreateRoomRequest, CreateRoomResponse, NodeStatus};
 
 use self::hosts::{App, Device, Frames, Network, Server};
 use self::services::{start_translator, synthesize_ip};
@@ -150,5 +150,20 @@ fn a_failed_join_names_its_cause() {
             .iter_mut()
             .for_each(|server| server.start("--listen=IPV4 --cluster-secret=the-secret-after-a-rotation"));
         assert_join_fails(&device, &token, 3000, SessionError::UnknownSecret);
+    });
+}
+
+#[test]
+#[ignore = "needs root, util-linux and iproute2"]
+fn servers_that_each_advertise_their_own_loopback_address_report_a_duplicate() {
+    run_isolated(|| {
+        let servers = Server::start_cluster("--listen=127.0.0.1:7700");
+        let is_duplicate = |node: &NodeStatus| {
+            node.load.is_some_and(|load| load.client_address_state == ClientAddressState::Duplicate)
+        };
+        let are_all_duplicates = || servers[0].api.fetch_status().unwrap().nodes.iter().all(is_duplicate);
+        crate::support::wait_until("all servers report a duplicate", are_all_duplicates);
+        std::thread::sleep(Duration::from_secs(5));
+        assert!(are_all_duplicates());
     });
 }

@@ -123,7 +123,7 @@ fn the_last_replica_waits_one_window_for_a_player_that_lacks_the_end() {
 }
 
 #[test]
-fn a_drain_times_out_while_a_paused_match_needs_the_log_even_after_a_restart() {
+fn a_drain_is_blocked_while_a_paused_match_needs_the_log_even_after_a_restart() {
     for is_restarted in [false, true] {
         let mut world = World::start_match();
         world.is_running = [true, false, false];
@@ -135,7 +135,9 @@ fn a_drain_times_out_while_a_paused_match_needs_the_log_even_after_a_restart() {
         world.run_for_ms(2500);
         assert_eq!(world.get_node(0).find_drain_failure(DRAIN_TIMEOUT_US), None);
         world.run_for_ms(1000);
-        let message = world.get_node(0).find_drain_failure(DRAIN_TIMEOUT_US).unwrap().to_string();
+        let error = world.get_node(0).find_drain_failure(DRAIN_TIMEOUT_US).unwrap();
+        assert!(!error.requires_exit(), "{error}");
+        let message = error.to_string();
         assert!(message.contains("no progress for 3 s") && message.contains("live rooms"), "{message}");
     }
 }

@@ -1,13 +1,11 @@
 //! Gathers the evidence on this node's client address, and reports what follows from it.
 
 use framelog_cluster::ClientAddressState;
-use framelog_replica_manager::RepairMessage;
+use framelog_replica_manager::{PLAYER_SILENCE_TIMEOUT_US, RepairMessage};
 
 use super::Node;
 use crate::room_table::SlotIndex;
 
-/// A player sends a keepalive to each replica every 3 s, and repeats it until it is answered.
-const PLAYER_SILENCE_TIMEOUT_US: u64 = 4_000_000;
 /// The maintenance cycles without any playing player after which a voter reports that. They cover a new voter's handshakes.
 const UNREACHED_CYCLE_LIMIT: u8 = 3;
 
@@ -45,6 +43,7 @@ impl Node {
 
     pub(super) fn update_client_address_state(&mut self) {
         let (now_us, address) = (self.context.now_us, self.context.get_local().client_address.get_primary());
+        self.reachability.set_proven_duplicate(self.cluster.has_peer_proven_local_address());
         if let Some(probe) = self.reachability.poll_probe(now_us) {
             self.context.client_datagrams.push(address, probe);
         }

@@ -26,7 +26,8 @@ impl Node {
         self.manager.is_drained(self.create_view(), &self.cluster)
     }
 
-    /// Returns the error of a drain that cannot succeed, or has made no progress for `timeout_us`.
+    /// Returns the error of a drain that cannot succeed, or has made no progress for `timeout_us`. Only the former
+    /// [requires an exit](DrainError::requires_exit).
     pub fn find_drain_failure(&self, timeout_us: u64) -> Option<DrainError> {
         self.manager.find_drain_failure(self.create_view(), &self.cluster, timeout_us)
     }

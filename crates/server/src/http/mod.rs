@@ -67,8 +67,12 @@ impl ApiState {
     }
 
     async fn check_readiness(&self) -> Result<(), HttpError> {
-        let mut snapshots = self.collect_snapshots().await?.into_iter();
+        let snapshots = self.collect_snapshots().await?;
+        if let Some(blocker) = snapshots.iter().flatten().find_map(|snapshot| snapshot.drain_blocker) {
+            return Err(HttpError::from_unavailable("not_ready", blocker, 1));
+        }
         let readiness = snapshots
+            .into_iter()
             .try_for_each(|snapshot| snapshot.map_or(Err(ReadinessError::Draining), |snapshot| snapshot.readiness));
         readiness.map_err(|error| HttpError::from_unavailable("not_ready", error.to_string(), 1))
     }
@@ -195,6 +199,7 @@ mod tests {
                         _ = sender.send(ThreadSnapshot {
                             readiness: Ok(()),
                             is_overloaded: false,
+                            drain_blocker: None,
                             node,
                             event_loop,
                             wal,

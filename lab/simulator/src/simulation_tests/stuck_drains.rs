@@ -1,5 +1,6 @@
 //! Drains with a room that cannot move.
 
+use framelog_node::DrainError;
 use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, PacketEffect, RemoteSet, ServerAction};
 
 use super::readiness::start_long_matches;
@@ -62,27 +63,59 @@ fn known_issue_a_creation_that_a_restart_interrupts_beside_a_removed_server_does
     check_drain_after_failed_creation(true);
 }
 
-/// Drains server 0, while the only player's packets to `blocked_servers` are dropped.
-fn assert_drain_ends_or_times_out(blocked_servers: &[usize]) {
-    let mut simulation = start_long_matches(3, 1);
-    for &server in blocked_servers {
+/// Drains a server of the only room, while its player's packets to `blocked_count` other servers are dropped.
+fn start_drain_with_blocked_servers(server_count: usize, blocked_count: usize) -> (Simulation, usize) {
+    let mut simulation = start_long_matches(server_count, 1);
+    let has_room = |server: &usize| simulation.servers[*server].threads[0].node.get_rooms().next().is_some();
+    let drained_server = (0..server_count).find(has_room).unwrap();
+    for server in (0..server_count).filter(|server| *server != drained_server).take(blocked_count) {
         drop_inbound_packets(&mut simulation, server, RemoteSet::Clients { fraction: 1.0, salt: 0 });
     }
     simulation.run_for_s(3);
-    simulation.execute_action(0, ServerAction::Terminate);
-    let has_ended = |simulation: &mut Simulation| {
-        simulation.servers[0].threads.iter().all(|thread| thread.node.find_drain_failure(DRAIN_TIMEOUT_US).is_some())
-    };
-    assert!(simulation.poll_until(70, has_ended), "the drain has neither completed nor timed out after 70 s");
+    simulation.execute_action(drained_server, ServerAction::Terminate);
+    (simulation, drained_server)
+}
+
+fn find_drain_failure(simulation: &Simulation, server: usize) -> Option<DrainError> {
+    simulation.servers[server].threads[0].node.find_drain_failure(DRAIN_TIMEOUT_US)
 }
 
 #[test]
 fn a_drain_ends_if_the_players_reach_one_other_server() {
-    assert_drain_ends_or_times_out(&[1]);
+    let (mut simulation, server) = start_drain_with_blocked_servers(3, 1);
+    assert!(simulation.poll_until(70, |simulation| simulation.servers[server].threads.is_empty()));
 }
 
 #[test]
-#[should_panic(expected = "the drain has neither completed nor timed out")]
-fn known_issue_the_drain_of_the_only_server_that_players_reach_ends_or_times_out() {
-    assert_drain_ends_or_times_out(&[1, 2]);
+fn the_only_server_that_players_reach_reports_its_blocked_drain_and_keeps_serving() {
+    for server_count in [3, 4] {
+        let (mut simulation, server) = start_drain_with_blocked_servers(server_count, server_count - 1);
+        let has_exited = |simulation: &mut Simulation| simulation.servers[server].threads.is_empty();
+        assert!(!simulation.poll_until(70, has_exited), "server_count = {server_count}");
+        let error = find_drain_failure(&simulation, server).expect("the drain is reported as blocked");
+        assert!(!error.requires_exit() && error.to_string().contains("live rooms"), "{error}");
+        let count_frames = |simulation: &Simulation| {
+            let (_, room) = simulation.servers[server].threads[0].node.get_rooms().next().unwrap();
+            room.get_history().unwrap().get_frame_count()
+        };
+        assert!(count_frames(&simulation) > 600, "{} frames at 10 Hz", count_frames(&simulation));
+    }
+}
+
+#[test]
+fn servers_with_live_rooms_exit_once_all_drain_and_not_while_one_is_silent() {
+    for has_silent_server in [false, true] {
+        let mut simulation = start_cluster(3, 20, &format!("{SMALL_ROOM}, match_length_s = 100"));
+        simulation.run_for_s(6);
+        if has_silent_server {
+            simulation.cut_links(2, &[0, 1]);
+        }
+        let servers = if has_silent_server { 0..2 } else { 0..3 };
+        servers.clone().for_each(|server| simulation.execute_action(server, ServerAction::Terminate));
+        simulation.run_for_s(if has_silent_server { 60 } else { 3 });
+        for server in servers {
+            let error = find_drain_failure(&simulation, server).expect("the drain cannot complete");
+            assert!(error.requires_exit() != has_silent_server && error.to_string().contains("live rooms"), "{error}");
+        }
+    }
 }
