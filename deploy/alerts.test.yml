@@ -46,6 +46,8 @@ tests:
       - { series: 'framelog_disk_available_bytes{instance="healthy-small"}', values: 1e9x20 }
       - { series: 'framelog_wal_quarantined_bytes{instance="failing"}', values: 4096x20 }
       - { series: 'framelog_wal_quarantined_bytes{instance="healthy"}', values: 0x17 4096x2 }
+      - { series: 'framelog_disk_marker{instance="failing"}', values: 0x20 }
+      - { series: 'framelog_disk_marker{instance="healthy"}', values: 0 0 1x18 }
       # Under 1% of the creations are refused for 5 minutes, and then 5%.
       - { series: framelog_created_rooms_total, values: 0+1000x60 }
       - { series: framelog_refused_rooms_total, values: 0+5x20 150+50x39 }
@@ -109,7 +111,12 @@ tests:
         eval_time: 5m
         exp_alerts:
           - exp_labels: { instance: failing, severity: critical }
-            exp_annotations: { summary: "Players had confirmed frames that the disks of failing and its peers lack." }
+            exp_annotations: { summary: "A match of failing is lost, because too few disks have its log." }
+      - alertname: FramelogNoDiskMarker
+        eval_time: 5m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: warning }
+            exp_annotations: { summary: "failing cannot prove its disk after a restart." }
       - alertname: FramelogReplaysUnderReplicated
         eval_time: 35m
         exp_alerts:

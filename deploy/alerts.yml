@@ -33,7 +33,12 @@ groups:
           increase(framelog_lost_rooms_total[15m]) > 0
           or (framelog_lost_rooms_total > 0 unless framelog_lost_rooms_total offset 15m)
         labels: { severity: critical }
-        annotations: { summary: "Players had confirmed frames that the disks of {{ $labels.instance }} and its peers lack." }
+        annotations: { summary: "A match of {{ $labels.instance }} is lost, because too few disks have its log." }
+      - alert: FramelogNoDiskMarker
+        expr: framelog_disk_marker == 0
+        for: 2m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} cannot prove its disk after a restart." }
       - alert: FramelogReplaysUnderReplicated
         expr: framelog_under_replicated_replays > 0
         for: 30m

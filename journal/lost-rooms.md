@@ -39,4 +39,8 @@ So the replica forgets its connections, the client repeats its handshake, and th
 
 **Cost.** Once the players are refused, the right volume brings back the room and its result, but they must join again by themselves. Before, an operator had their 60 s.
 
-**Tests.** `disk_markers.rs` in `cli`, on real processes.
+**The second version timed out on the first request.** The players were refused after 3.2 s through another node's search, and the holder of the prefix archived it only at its own next one. Now any question starts that search.
+
+**Tests.** `disk_markers.rs` in `cli`, on real processes, and `lost_rooms.rs` in the simulator. A client built from `96f8036` failed with `RoomEnded` 3.2 s after two disks were wiped (real processes, one run).
+`known_issue_an_undated_lone_log_recovers_without_a_client` asked for a recovery that [would fork](lone-logs.md). It is replaced by
+`a_lone_log_that_needs_a_client_is_reported_and_blocks_neither_readiness_nor_a_drain`. The one stuck room among 1,000 servers has not recurred, so it is only likely that it would now end this way.

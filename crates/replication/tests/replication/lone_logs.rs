@@ -18,7 +18,7 @@ fn delete_tombstone(simulation: &mut Simulation, index: usize, logical_time: u64
 }
 
 /// Node 2 never receives the room, but deletes the tombstone of an older one. Node 1 is wiped and node 0 restarts.
-pub fn leave_one_log(third_boot_id: BootId) -> Simulation {
+fn leave_one_log(third_boot_id: BootId) -> Simulation {
     let mut simulation = Simulation::new(3, 0);
     simulation.world = World::with_boots(3, [1, 1, third_boot_id.0]);
     simulation.isolate(2);

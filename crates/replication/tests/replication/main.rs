@@ -7,7 +7,6 @@ mod distant_zones;
 mod election;
 mod flushed_runs;
 mod hostile_input;
-mod known_issues;
 mod late_boots;
 mod log;
 mod lone_logs;
