@@ -34,7 +34,7 @@ pub(crate) struct HeldSpans {
 }
 
 impl HeldSpans {
-    /// Discards the spans of another epoch: a witness has promised not to extend its history with them.
+    /// Discards the spans of another epoch: the tags of their receipts are valid only with that epoch.
     #[inline]
     pub fn set_epoch(&mut self, epoch: u64) {
         if std::mem::replace(&mut self.epoch, epoch) != epoch {

@@ -58,13 +58,10 @@ pub(crate) struct Link {
     pub route: Route,
     pub last_received_us: u64,
     pub last_sent_us: u64,
-    /// The replica waits for a message: its first one, a path response or a witness report.
+    /// The replica waits for a message: its first one, or a path response.
     pub is_reply_due: bool,
     pub replica_list_version: u8,
     pub path_challenge: Option<u32>,
-    pub witness_request: Option<u64>,
-    /// The `Downstream::promise_age_ms` that came with `witness_request`.
-    pub promise_age_ms: u32,
     /// For how long the room had been without a leader, or not found, at this server's latest answer.
     /// `None` if the server has not answered, or has referred to others.
     pub unavailable_s: Option<u32>,
@@ -95,8 +92,6 @@ impl Link {
             is_reply_due: false,
             replica_list_version: 0,
             path_challenge: None,
-            witness_request: None,
-            promise_age_ms: 0,
             unavailable_s: None,
             unanswered_since_us: None,
             is_channel_unknown: false,

@@ -274,7 +274,7 @@ impl RoomInfo {
             settings: *history.get_settings(),
             state,
             seats: seats.collect(),
-            frame_count: room.frame_count,
+            frame_count: room.history.get_frame_count(),
             leader: room.leader,
             replicas: room.replicas,
             desync,

@@ -132,7 +132,7 @@ impl State {
         }
         let (replay_size, has_hung_disk) =
             (self.archive.get_replay_size(context, room_id), self.archive.has_hung_disk());
-        Some(Reply::Room { info: Box::new(info), replay_size, is_current: true, may_lack_frames: false, has_hung_disk })
+        Some(Reply::Room { info: Box::new(info), replay_size, is_current: true, has_hung_disk })
     }
 
     /// Returns the reply, unless it is sent once the disk has been read.

@@ -17,10 +17,6 @@ pub const MAX_MESSAGE_BYTES: usize = 1100;
 pub struct LocalRoom<'a> {
     /// The state after the committed entries.
     pub history: &'a History,
-    /// The frames of `history` that no recovery discards.
-    pub frame_count: u32,
-    /// An earlier leader may have reported a higher `frame_count`.
-    pub may_lack_frames: bool,
     /// The voters; at most six.
     pub replicas: Vec<Member>,
     pub leader: Option<MemberId>,

@@ -189,7 +189,6 @@ pub(crate) enum Reply {
         info: Box<RoomInfo>,
         replay_size: Option<u64>,
         is_current: bool,
-        may_lack_frames: bool,
         has_hung_disk: bool,
     },
     /// The sender has a replica with `verdict`, or a partial replay and no replica that has gone on since.
@@ -285,14 +284,7 @@ mod size_tests {
         let mut payload = Vec::new();
         Entry::Created(creation).encode(&mut payload);
         let history = &History::from_first_entry(&payload).unwrap();
-        let room = LocalRoom {
-            history,
-            frame_count: 0,
-            may_lack_frames: false,
-            replicas: vec![member; 6],
-            leader: Some(id),
-            is_current: true,
-        };
+        let room = LocalRoom { history, replicas: vec![member; 6], leader: Some(id), is_current: true };
         let binding = KeyBinding::new(RoomId(u64::MAX), &room);
         let (outcome, seats) =
             (Some(Outcome { frame: u32::MAX, text: "o".repeat(MAX_OUTCOME_BYTES) }), SeatSet(u16::MAX));
@@ -303,7 +295,6 @@ mod size_tests {
             info,
             replay_size: Some(u64::MAX),
             is_current: true,
-            may_lack_frames: true,
             has_hung_disk: true,
         });
         // `Reply::Promised` has a binding, a placement, a ballot and three owners.

@@ -329,12 +329,11 @@ impl State {
         let Some(room) = context.host.get_room(room_id) else {
             return if context.host.has_replica(room_id) { Reply::Unreadable } else { Reply::UnknownRoom };
         };
-        let (is_current, may_lack_frames, mut info) =
-            (room.is_current, room.may_lack_frames, RoomInfo::new(room_id, room));
+        let (is_current, mut info) = (room.is_current, RoomInfo::new(room_id, room));
         if should_end && !info.has_ended() && info.leader == Some(self.local.id) {
             context.host.end_room(room_id);
         }
         info.replicas.truncate(crate::directory::MAX_HOLDER_COUNT);
-        Reply::Room { info: Box::new(info), replay_size: None, is_current, may_lack_frames, has_hung_disk: false }
+        Reply::Room { info: Box::new(info), replay_size: None, is_current, has_hung_disk: false }
     }
 }

@@ -54,14 +54,12 @@ impl framelog_cluster::Host for ClusterHost<'_> {
 
     fn get_room(&self, room_id: RoomId) -> Option<LocalRoom<'_>> {
         let room = self.rooms.find_room(room_id)?;
-        let (replica, overdue_history) = (room.get_replica(), room.get_overdue_history(self.context.now_us));
+        let replica = room.get_replica();
         Some(LocalRoom {
-            history: overdue_history.or(room.get_reportable_history())?,
-            frame_count: room.get_stable_frame_count(),
-            may_lack_frames: room.may_lack_reported_frames(),
+            history: room.get_history()?,
             replicas: replica.get_members().copied().collect(),
             leader: replica.get_leader().map(|leader| leader.id),
-            is_current: overdue_history.is_some() || room.is_current(),
+            is_current: replica.is_current_leader(),
         })
     }
 

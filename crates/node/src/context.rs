@@ -32,7 +32,7 @@ const NOTICE_BURST_US: u64 = 250_000;
 pub(crate) struct Context {
     /// The time of the call in progress.
     pub now_us: u64,
-    /// See [`framelog_room::Host::has_rejoined_cluster`].
+    /// See [`framelog_replication::Host::has_heard_of_cluster`].
     pub has_rejoined_cluster: bool,
     pub key_ring: KeyRing,
     pub bootstrap_address: Option<BootstrapAddress>,
@@ -289,10 +289,6 @@ impl framelog_room::Host for RoomHost<'_> {
 
     fn get_peer_clock_us(&self, peer_id: MemberId) -> Option<u32> {
         self.context.detector.get_remote_clock_us(self.context.get_local().id, peer_id)
-    }
-
-    fn has_rejoined_cluster(&self) -> bool {
-        self.context.has_rejoined_cluster
     }
 
     fn get_clock_jump_us(&self) -> Option<u64> {

@@ -26,8 +26,6 @@ pub enum Action {
     },
     ExpediteReplacement(RoomId),
     AbortReplacement(RoomId),
-    /// See [`framelog_room::Room::request_acknowledgement`].
-    RequestAcknowledgement(RoomId),
     /// Replace the local replica by a tombstone, because its room has gone on without it.
     DiscardReplica(RoomId),
     /// Ask the directory for the room.

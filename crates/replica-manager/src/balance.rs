@@ -152,9 +152,6 @@ impl Balance {
         if !replica.has_prefix() {
             return choose_target(&|_| !room.is_taking_over(now_us));
         }
-        if room.is_awaiting_absent_players(now_us) {
-            return None;
-        }
         if self.is_slow {
             return choose_target(&|peer| {
                 has_spare_capacity(peer.utilization, room_share, 1.0) && !room.is_taking_over(now_us)

@@ -9,7 +9,7 @@ mod unreached;
 
 use std::collections::BTreeMap;
 
-use framelog_cluster::{Cluster, MoveRequest, ReplicaPriority, ZONE_WAIT_US, get_room_cost};
+use framelog_cluster::{Cluster, MoveRequest, ReplicaPriority, get_room_cost};
 use framelog_peer::{Condition, Peer};
 use framelog_protocol::{Member, MemberId, RoomId};
 
@@ -25,8 +25,6 @@ const ABSENCE_TIMEOUT_US: u64 = 3_000_000;
 const UNHEALTHY_TIMEOUT_US: u64 = 10_000_000;
 /// How often the led rooms are checked while nothing is known to be wrong, and a room that found no node tries again.
 const IDLE_INTERVAL_US: u64 = 500_000;
-/// How often a room without frames asks its players for an acknowledgement while it waits for a zone.
-const ACKNOWLEDGEMENT_REQUEST_INTERVAL_US: u64 = 2_000_000;
 /// The rooms that one node re-replicates at a time. They share its catch-up budget.
 const MAX_REPLACEMENT_COUNT: usize = 48;
 /// Spreading rooms over zones is less urgent than replacing a lost replica, and leaves it most of that budget.
@@ -42,7 +40,6 @@ struct LedRoom {
     /// Since when some follower's copy has not counted.
     defective_since_us: Option<u64>,
     next_attempt_us: u64,
-    next_acknowledgement_request_us: u64,
 }
 
 /// A voter that is due for a replacement.
@@ -74,7 +71,7 @@ impl<'a> Environment<'a> {
     fn transfer_leadership(&mut self, summary: RoomSummary) -> bool {
         let (now_us, is_draining, room) = (self.view.now_us, self.view.get_condition().is_draining, summary.room);
         // Whatever makes two nodes disagree on a room's leader, frames must close between their transfers.
-        if !is_draining && (room.is_taking_over(now_us) || room.is_awaiting_absent_players(now_us)) {
+        if !is_draining && room.is_taking_over(now_us) {
             return false;
         }
         let mut target_ids = list_transfer_targets(self.view, summary, is_draining);
@@ -160,13 +157,6 @@ impl Repair {
         {
             led_room.next_attempt_us = now_us + IDLE_INTERVAL_US / 2 + room_id.0 % IDLE_INTERVAL_US;
         }
-        if has_lasting_defect
-            && (led_room.next_acknowledgement_request_us..degraded_since_us + ZONE_WAIT_US).contains(&now_us)
-            && !self.replacements.contains_room(room_id)
-        {
-            led_room.next_acknowledgement_request_us = now_us + ACKNOWLEDGEMENT_REQUEST_INTERVAL_US;
-            environment.actions.push(Action::RequestAcknowledgement(room_id));
-        }
         if is_urgent_move_running {
             environment.actions.push(Action::ExpediteReplacement(room_id));
         }
@@ -204,10 +194,8 @@ impl Repair {
             let is_only_slow = defect.is_none() && !is_unstable && !has_unusable_address;
             let waited_us = match peer.condition.is_draining {
                 false if is_only_slow => None,
-                false if !summary.room.can_recover_from_lone_log(now_us) => {
-                    Some(now_us - since_us.min(degraded_since_us))
-                }
-                _ => Some(u64::MAX),
+                false => Some(now_us - since_us.min(degraded_since_us)),
+                true => Some(u64::MAX),
             };
             let is_urgent = is_unstable || is_due && defect.is_some() && has_lasting_defect;
             // Of two followers without a link, the one that lacks more links goes.

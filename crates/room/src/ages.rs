@@ -5,19 +5,15 @@
 
 mod late_frames;
 
-use framelog_protocol::MAX_SEAT_COUNT;
 use framelog_replication::Replica;
 
 use self::late_frames::LateFrames;
-pub(crate) use self::late_frames::{FIRST_LATE_FRAME_NOTE_INDEX, LateFrame, MIN_LATENESS_US};
+pub(crate) use self::late_frames::{LateFrame, MIN_LATENESS_US};
 use crate::Host;
+use crate::local_state::LocalRoomState;
 use crate::message::RoomMessage;
 
 pub(crate) const AGE_REPORT_INTERVAL_US: u64 = 1_000_000;
-/// The notes before it are those of the reconnect windows and of the agreed frames.
-const FIRST_NOTE_INDEX: usize = MAX_SEAT_COUNT + 1;
-/// The note with the age in seconds that another replica has reported for its record in the archive.
-pub(crate) const RECORD_AGE_NOTE_INDEX: usize = FIRST_NOTE_INDEX + 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Milestone {
@@ -37,7 +33,7 @@ pub(crate) struct Ages {
 impl Milestone {
     /// Returns the age that [`Ages::send_report`] last wrote to the disk of `replica`, or 0.
     pub fn get_stored_age_us(self, replica: &Replica) -> u64 {
-        u64::from(replica.get_note(FIRST_NOTE_INDEX + self as usize)) * 1000
+        u64::from(LocalRoomState::load(replica).milestone_ages_ms[self as usize]) * 1000
     }
 }
 
@@ -67,7 +63,7 @@ impl Ages {
         if let Some(age_ms) = self.get_age_ms(milestone, now_us)
             && u64::from(age_ms) * 1000 >= AGE_REPORT_INTERVAL_US
         {
-            replica.set_note(FIRST_NOTE_INDEX + milestone as usize, age_ms, host);
+            LocalRoomState::update(replica, host, |state| state.milestone_ages_ms[milestone as usize] = age_ms);
             RoomMessage::Age { milestone, age_ms }.broadcast(replica, host);
         }
     }

@@ -1,12 +1,9 @@
 //! Keeps a result's `last_agreed_frame` through changes of the leader and restarts.
 
-use framelog_protocol::MAX_SEAT_COUNT;
 use framelog_replication::Replica;
 
 use crate::Host;
-
-/// The notes before it are those of the reconnect windows.
-const NOTE_INDEX: usize = MAX_SEAT_COUNT;
+use crate::local_state::LocalRoomState;
 
 /// The number of frames up to and including the last one for which two games reported equal checksums.
 #[derive(Debug, Default)]
@@ -16,7 +13,7 @@ pub(crate) struct AgreedFrames {
 
 impl AgreedFrames {
     pub fn get_frame_count(&self, replica: &Replica) -> u32 {
-        self.frame_count.max(replica.get_note(NOTE_INDEX))
+        self.frame_count.max(LocalRoomState::load(replica).agreed_frame_count)
     }
 
     /// Takes in the count of a leader's periodic report. It is written to the disk once it stops growing: until then,
@@ -25,7 +22,9 @@ impl AgreedFrames {
         if frame_count > self.frame_count {
             self.frame_count = frame_count;
         } else {
-            replica.set_note(NOTE_INDEX, self.get_frame_count(replica), host);
+            LocalRoomState::update(replica, host, |state| {
+                state.agreed_frame_count = state.agreed_frame_count.max(self.frame_count);
+            });
         }
     }
 }

@@ -5,19 +5,16 @@
 //! replica stores both in its WAL.
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{ChecksumBatch, DecodeError, Entry, Reader, SeatSet, Writer};
-use framelog_replication::{Log, Replica};
+use framelog_protocol::{ChecksumBatch, DecodeError, Reader, SeatSet, Writer};
+use framelog_replication::Replica;
 
 use crate::Host;
-use crate::ages::FIRST_LATE_FRAME_NOTE_INDEX;
+use crate::local_state::LocalRoomState;
 
 /// How many of the newest frames accept reports.
 pub(crate) const FRAME_CAPACITY: u32 = 256;
 /// The sides of all ties that a [`DifferenceSummary`] holds.
 pub(crate) const MAX_SIDE_COUNT: usize = 16;
-const NOTE_COUNT: usize = 2 + MAX_SIDE_COUNT;
-const FIRST_NOTE_INDEX: usize = 24;
-const _: () = assert!(FIRST_NOTE_INDEX + NOTE_COUNT <= FIRST_LATE_FRAME_NOTE_INDEX);
 
 /// The differences that a leader has found. A tie can stay undecided until the match ends, so each replica stores this.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -29,37 +26,39 @@ pub(crate) struct DifferenceSummary {
 }
 
 impl DifferenceSummary {
-    fn encode_notes(&self) -> impl Iterator<Item = u32> {
-        let sides = self.tie_sides.map(|(tie_index, seats)| u32::from(tie_index) << 16 | u32::from(seats.0));
-        [self.first_frame + 1, self.differing_seats.0.into()].into_iter().chain(sides)
+    pub const VALUE_COUNT: usize = 2 + MAX_SIDE_COUNT;
+
+    /// Returns the values that are stored and sent. The first is never 0.
+    pub fn to_values(self) -> [u32; Self::VALUE_COUNT] {
+        let mut values = [0; Self::VALUE_COUNT];
+        let [frame_count, differing_bits, sides @ ..] = &mut values;
+        (*frame_count, *differing_bits) = (self.first_frame + 1, self.differing_seats.0.into());
+        *sides = self.tie_sides.map(|(tie_index, seats)| u32::from(tie_index) << 16 | u32::from(seats.0));
+        values
     }
 
-    fn decode_notes([frame_count, differing_bits, sides @ ..]: [u32; NOTE_COUNT]) -> Option<Self> {
+    pub fn from_values([frame_count, differing_bits, sides @ ..]: [u32; Self::VALUE_COUNT]) -> Option<Self> {
         Some(Self {
             first_frame: frame_count.checked_sub(1)?,
             differing_seats: SeatSet(differing_bits as u16),
-            tie_sides: sides.map(|note| ((note >> 16) as u8, SeatSet(note as u16))),
+            tie_sides: sides.map(|value| ((value >> 16) as u8, SeatSet(value as u16))),
         })
     }
 
     pub fn encode(&self, writer: &mut impl Writer) {
-        self.encode_notes().for_each(|note| writer.write_varint(note));
+        self.to_values().into_iter().for_each(|value| writer.write_varint(value));
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let mut notes = [0; NOTE_COUNT];
-        for note in &mut notes {
-            *note = reader.read_varint()?;
+        let mut values = [0; _];
+        for value in &mut values {
+            *value = reader.read_varint()?;
         }
-        Self::decode_notes(notes).ok_or(DecodeError::Invalid("first differing frame"))
+        Self::from_values(values).ok_or(DecodeError::Invalid("first differing frame"))
     }
 
-    pub fn load_notes(replica: &Replica) -> Option<Self> {
-        Self::decode_notes(std::array::from_fn(|index| replica.get_note(FIRST_NOTE_INDEX + index)))
-    }
-
-    pub fn store_notes(&self, replica: &mut Replica, host: &mut impl Host) {
-        replica.set_notes(FIRST_NOTE_INDEX, self.encode_notes(), host);
+    pub fn store(self, replica: &mut Replica, host: &mut impl Host) {
+        LocalRoomState::update(replica, host, |state| state.differences = Some(self));
     }
 }
 
@@ -90,10 +89,11 @@ impl<'a> OpenReports<'a> {
         Ok(Self { batch, seats: SeatSet(reader.read_u16()?), generation: reader.read_u8()? })
     }
 
-    /// Returns the epoch in which the reports of `attachment` were stored, and those reports.
-    fn decode_attachment(attachment: &'a [u8]) -> Option<(u64, Self)> {
+    /// An attachment starts with a varint that is no longer used.
+    fn decode_attachment(attachment: &'a [u8]) -> Option<Self> {
         let mut reader = Reader::new(attachment);
-        Some((reader.read_varint().ok()?, Self::decode(&mut reader).ok()?))
+        reader.read_varint::<u64>().ok()?;
+        Self::decode(&mut reader).ok()
     }
 
     /// Writes the reports that `replica` lacks to its WAL, and passes them to `handle_new_reports` if there are any.
@@ -103,17 +103,15 @@ impl<'a> OpenReports<'a> {
         host: &mut H,
         handle_new_reports: impl FnOnce(OpenReports, &Replica, &mut H),
     ) {
-        let get_key =
-            |epoch, reports: &OpenReports| (epoch, reports.seats, reports.generation, reports.batch.first_frame);
-        let (epoch, first_frame) = (replica.get_ballot().epoch, self.batch.first_frame);
+        let get_key = |reports: &OpenReports| (reports.seats, reports.generation, reports.batch.first_frame);
+        let first_frame = self.batch.first_frame;
         let missing_mask = (replica.iter_attachments().filter_map(OpenReports::decode_attachment))
-            .filter(|(stored_epoch, stored)| get_key(*stored_epoch, stored) == get_key(epoch, &self))
-            .fold(u64::MAX, |mask, (_, stored)| mask & stored.batch.skipped_mask);
+            .filter(|stored| get_key(stored) == get_key(&self))
+            .fold(u64::MAX, |mask, stored| mask & stored.batch.skipped_mask);
         let new_reports = self.batch.iter().filter(|(frame, _)| missing_mask >> (frame - first_frame) & 1 == 1);
         let block = ChecksumBlock::new(first_frame, new_reports);
         if let Some(batch) = block.get_batch() {
-            let (reports, mut attachment) = (OpenReports { batch, ..self }, Vec::new());
-            attachment.write_varint(epoch);
+            let (reports, mut attachment) = (OpenReports { batch, ..self }, vec![0]);
             reports.encode(&mut attachment);
             replica.add_attachment(&attachment, host);
             handle_new_reports(reports, replica, host);
@@ -150,66 +148,35 @@ impl ChecksumBlock {
 pub(crate) fn discard_old_reports(replica: &mut Replica, frame_count: u32) {
     let min_frame = frame_count.saturating_sub(FRAME_CAPACITY + ChecksumBatch::MAX_FRAME_COUNT);
     replica.retain_attachments(|attachment| {
-        OpenReports::decode_attachment(attachment).is_some_and(|(_, reports)| reports.batch.first_frame >= min_frame)
+        OpenReports::decode_attachment(attachment).is_some_and(|reports| reports.batch.first_frame >= min_frame)
     });
 }
 
-/// Iterates over the reports that `replica` has stored, except for those of frames that a recovery has since discarded or
-/// replaced. Its log has `frame_count` frames.
+/// Iterates over the reports that `replica` has stored for the first `frame_count` frames.
 pub(crate) fn iter_stored_reports(replica: &Replica, frame_count: u32) -> impl Iterator<Item = OpenReports<'_>> {
     replica.iter_attachments().filter_map(move |attachment| {
-        let (epoch, mut reports) = OpenReports::decode_attachment(attachment)?;
-        let end_frame = frame_count.checked_sub(count_frames_after_epoch(replica.get_log(), epoch)?)?;
-        let valid_count = reports.batch.iter().take_while(|(frame, _)| *frame < end_frame).count();
+        let mut reports = OpenReports::decode_attachment(attachment)?;
+        let valid_count = reports.batch.iter().take_while(|(frame, _)| *frame < frame_count).count();
         reports.batch.checksums = &reports.batch.checksums[..valid_count];
         Some(reports)
     })
 }
 
-/// Returns the number of frames that leaders of later epochs than `epoch` have appended to `log`. Returns `None` if no
-/// earlier frame accepts reports, or if the count would need the entries before the checkpoint.
-fn count_frames_after_epoch(log: &Log, epoch: u64) -> Option<u32> {
-    let (mut length, mut frame_count) = (log.get_length(), 0);
-    while log.get_ballot(length).epoch > epoch {
-        if length <= log.get_tail_start() || frame_count == FRAME_CAPACITY {
-            return None;
-        }
-        frame_count += u32::from(log.get_payloads(length - 1, length).any(Entry::is_frame));
-        length -= 1;
-    }
-    Some(frame_count)
-}
-
 #[cfg(test)]
 mod tests {
-    use framelog_protocol::FrameDelta;
-
     use super::*;
     use crate::test_support::*;
 
-    fn append_frames(replica: &mut Replica, frame_count: u32, host: &mut TestHost) {
-        let mut payload = Vec::new();
-        Entry::Frame(FrameDelta { kinds: None, changed_seats: SeatSet::EMPTY, changed_inputs: &[] })
-            .encode(&mut payload);
-        (0..frame_count).for_each(|_| _ = replica.propose(&payload, host).unwrap());
-    }
-
     #[test]
-    fn stored_reports_count_once_and_not_for_the_frames_of_a_later_epoch() {
+    fn stored_reports_count_once_and_only_for_frames_in_the_log() {
         let (mut replica, mut host) = create_leader();
-        append_frames(&mut replica, 4, &mut host);
         for frames in [0..3, 1..8] {
             let block = ChecksumBlock::new(0, frames.map(|frame| (frame, 100 + frame)));
             let reports =
                 OpenReports { seats: SeatSet::from_seat(0), generation: 0, batch: block.get_batch().unwrap() };
             reports.store_new_reports(&mut replica, &mut host, |_, _, _| {});
         }
-        let mut follower = None;
-        exchange_messages(&mut replica, &mut follower, 0, &mut host);
-        assert!(replica.exceed_epoch(10 * SECOND_US, replica.get_ballot().epoch + 1, &mut host));
-        exchange_messages(&mut replica, &mut follower, 10 * SECOND_US, &mut host);
-        append_frames(&mut replica, 6, &mut host);
-        let reports = Vec::from_iter(iter_stored_reports(&replica, 10).flat_map(|reports| reports.batch.iter()));
+        let reports = Vec::from_iter(iter_stored_reports(&replica, 4).flat_map(|reports| reports.batch.iter()));
         assert_eq!(reports, [(0, 100), (1, 101), (2, 102), (3, 103)]);
         discard_old_reports(&mut replica, 2 * FRAME_CAPACITY);
         assert_eq!(replica.iter_attachments().count(), 0);

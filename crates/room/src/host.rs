@@ -33,8 +33,9 @@ pub struct RoomCounters {
     /// Takeovers that followed a suspicion of the previous leader.
     pub failover_total: u64,
     pub recovery_by_all_replicas_total: u64,
-    pub recovery_by_witnesses_total: u64,
-    /// Recoveries that stopped because players had entries that no replica had.
+    /// Recoveries by two voters or their verified successors.
+    pub recovery_by_majority_total: u64,
+    /// Rooms of which every member has answered, and none can have all committed entries.
     pub lost_room_total: u64,
 }
 
@@ -61,9 +62,6 @@ pub trait Host: framelog_replication::Host {
     /// Returns the low bits of the clock in the latest heartbeat of `peer_id`, unless that peer is suspected, or is a
     /// thread of this server and so has the same clock.
     fn get_peer_clock_us(&self, peer_id: MemberId) -> Option<u32>;
-
-    /// Returns whether this node has, since its start, heard of most of the servers that its disk names.
-    fn has_rejoined_cluster(&self) -> bool;
 
     /// Counts a player who has fallen silent while a roommate is still heard.
     fn record_player_silence(&mut self);

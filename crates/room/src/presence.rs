@@ -20,6 +20,7 @@ use self::sessions::Sessions;
 use crate::Host;
 use crate::clock_drift::ClockDrift;
 use crate::committed::{CommittedLog, LogChanges, StopAge};
+use crate::local_state::LocalRoomState;
 use crate::message::{ContactReport, RoomMessage, Sender};
 use crate::sequencer::{Schedule, get_presence_timeout_us};
 use crate::timers::{Timer, Timers};
@@ -551,7 +552,9 @@ impl Presence {
                 && end_room_time_us > get_room_time_us(history).max(unreported.end_room_time_us);
             if is_later_in_room_time && lacks_input(history, seats) {
                 let frame_count = settings.count_frames(end_room_time_us.saturating_sub(get_window_us(history)) + 1);
-                replica.set_note(index, frame_count.max(replica.get_note(index)), host);
+                LocalRoomState::update(replica, host, |state| {
+                    state.contact_frame_counts[index] = state.contact_frame_counts[index].max(frame_count);
+                });
             }
             let is_later = is_later_in_room_time || end_us > now_us.max(unreported.end_us);
             if is_later && !(history.has_all_frames() && seats.is_subset(self.finished_seats)) {
@@ -636,9 +639,9 @@ impl Presence {
             player.direct = player.direct.merge(Window { end_room_time_us, end_us: 0 });
             player.leader_end_us = player.leader_end_us.max(logged.end_us.saturating_sub(tick_us));
         }
-        for (index, player) in self.players.iter_mut().enumerate().filter(|(index, _)| replica.get_note(*index) > 0) {
-            let noted_end_us =
-                history.get_settings().get_frame_time_us(replica.get_note(index)) + get_window_us(history);
+        let stored_contacts = self.players.iter_mut().zip(LocalRoomState::load(replica).contact_frame_counts);
+        for (player, frame_count) in stored_contacts.filter(|(_, frame_count)| *frame_count > 0) {
+            let noted_end_us = history.get_settings().get_frame_time_us(frame_count) + get_window_us(history);
             let end_room_time_us = limit_window_end(noted_end_us, history);
             let end_us =
                 self.cold.recovery.map_or(0, |recovery| recovery.convert_window_end(end_room_time_us, history));

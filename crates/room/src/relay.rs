@@ -1,14 +1,12 @@
 //! Players who do not reach the leader: a follower or a former leader forwards their messages, and leadership moves if
 //! most players depend on that, or if a player reaches only a follower that the leader does not.
 
-use framelog_protocol::{History, Member, MemberId, SeatSet, Upstream};
+use framelog_protocol::{History, MemberId, RECONNECT_WINDOW_MS, SeatSet, Upstream};
 use framelog_replication::{Ballot, Replica};
 
 use crate::Host;
 use crate::message::{RoomMessage, Sender};
 use crate::presence::Arrival;
-use crate::recovery::is_epoch_ahead;
-use crate::release::ACKNOWLEDGEMENT_TIMEOUT_US;
 
 /// How long a former leader serves and relays the players who have not yet switched.
 pub(crate) const HANDOVER_DURATION_US: u64 = 500_000;
@@ -22,7 +20,7 @@ const TRANSFER_DELAY_US: u64 = 500_000;
 const MAX_REPORT_GAP_US: u64 = 1_000_000;
 /// How long a leader that players did not reach gets no optional transfer. A new leader starts its timeouts again, and the
 /// longest of them must be able to expire in between.
-const UNREACHED_HOLD_DOWN_US: u64 = ACKNOWLEDGEMENT_TIMEOUT_US + 10_000_000;
+const UNREACHED_HOLD_DOWN_US: u64 = RECONNECT_WINDOW_MS as u64 * 1000 + 10_000_000;
 
 /// The times of a series of events that has no gap over [`MAX_REPORT_GAP_US`].
 #[derive(Clone, Copy, Debug)]
@@ -111,7 +109,8 @@ impl Relay {
         })
     }
 
-    /// Sends `upstream` to the leader, or to the successor until that is elected, if it may not get there otherwise.
+    /// Sends `upstream` to the leader, or to the successor until that is elected, if it may not get there otherwise and
+    /// the budget of its token allows it.
     pub fn forward_message(
         &mut self,
         arrival: Arrival,
@@ -126,8 +125,7 @@ impl Relay {
         let is_absent = history.get_group_state(sender.seats).is_some_and(|state| state.absent_frame_count > 0);
         // The leader would log an old message as the player's presence.
         let is_live = arrival.is_recent() && !history.has_ended();
-        let is_needed =
-            (is_live && (upstream.wants_relay || is_handing_over || is_absent)) || is_epoch_ahead(upstream, replica);
+        let is_needed = is_live && (upstream.wants_relay || is_handing_over || is_absent);
         let successor_id = self.successor_id.filter(|_| is_handing_over);
         let leader = replica.get_leader().filter(|_| !replica.is_leader());
         let target = leader.or_else(|| replica.get_members().find(|member| Some(member.id) == successor_id));
@@ -135,19 +133,7 @@ impl Relay {
         if upstream.wants_relay && !is_handing_over {
             self.record_unreached_leader(arrival.now_us, target.id);
         }
-        self.send_message(arrival.now_us, sender, upstream, target, host);
-    }
-
-    /// Sends `upstream` to `target`, within the budget of its token.
-    pub fn send_message(
-        &mut self,
-        now_us: u64,
-        sender: Sender,
-        upstream: &Upstream,
-        target: &Member,
-        host: &mut impl Host,
-    ) {
-        if self.take_budget(now_us, sender.seats) {
+        if self.take_budget(arrival.now_us, sender.seats) {
             host.get_counters().relayed_message_total += 1;
             RoomMessage::Relay { sender, upstream: *upstream }.send(target, host);
         }
@@ -254,7 +240,7 @@ mod tests {
                 relay.forward_message(arrival, create_sender(0), &upstream, history, &replica, &mut host)
             });
             assert_eq!(host.room_messages.len() as u64, expected_count);
-            let expected = Ok(RoomMessage::Relay { sender: create_sender(0), upstream });
+            let expected = Ok(Some(RoomMessage::Relay { sender: create_sender(0), upstream }));
             assert!(host.room_messages.iter().all(|bytes| RoomMessage::decode(bytes) == expected));
         }
     }

@@ -213,7 +213,7 @@ impl Leadership {
         counters.takeover_total += 1;
         counters.failover_total += u64::from(is_failover);
         counters.recovery_by_all_replicas_total += u64::from(rule == Some(RecoveryRule::AllNodes));
-        counters.recovery_by_witnesses_total += u64::from(rule == Some(RecoveryRule::Witnesses));
+        counters.recovery_by_majority_total += u64::from(rule == Some(RecoveryRule::Majority));
     }
 }
 

@@ -121,10 +121,6 @@ impl crate::Host for TestHost {
         None
     }
 
-    fn has_rejoined_cluster(&self) -> bool {
-        true
-    }
-
     fn sign_receipt(&self, length: u32, hash: u64, epoch: u64) -> u32 {
         length ^ (hash ^ epoch) as u32
     }
@@ -179,15 +175,6 @@ pub fn create_leader() -> (Replica, TestHost) {
 /// Exchanges messages between `leader` and a new replica on member 1, until none is pending.
 pub fn acknowledge_log(leader: &mut Replica, now_us: u64, host: &mut TestHost) {
     exchange_messages(leader, &mut None, now_us, host);
-}
-
-/// Returns a new replica on member 1 that knows the whole log of `leader` to be committed.
-pub fn create_current_follower(leader: &mut Replica, host: &mut TestHost) -> Replica {
-    let mut follower = None;
-    exchange_messages(leader, &mut follower, 0, host);
-    leader.announce_lengths();
-    exchange_messages(leader, &mut follower, 0, host);
-    *follower.unwrap()
 }
 
 /// Exchanges messages between `leader` and `follower`, which is created on member 1 if it is `None`.

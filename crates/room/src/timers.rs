@@ -13,10 +13,6 @@ pub(crate) enum Timer {
     ContactReport,
     /// The age of the creation or of the last frame is reported to the other replicas.
     AgeReport,
-    /// The result stops waiting for the end to become stable.
-    Result,
-    /// A recovery stops waiting for silent seats.
-    Recovery,
     /// The leader reports its progress. This timer wakes no room, so that the report shares a frame's datagrams.
     Progress,
 }
@@ -66,8 +62,6 @@ impl Timers {
             (Timer::SpectatorDelivery, Stage::Deliver),
             (Timer::ContactReport, Stage::Report),
             (Timer::AgeReport, Stage::Report),
-            (Timer::Result, Stage::Replicate),
-            (Timer::Recovery, Stage::Replicate),
             (Timer::Progress, Stage::Report),
         ];
         let mut stages = StageSet::default();
@@ -94,9 +88,9 @@ mod tests {
         timers.set(Timer::Progress, Some(5));
         assert_eq!((timers.get_next_deadline_us(), timers.is_due(Timer::Progress, 5)), (u64::MAX, true));
         timers.set(Timer::Sequencer, Some(30));
-        [20, 25].into_iter().for_each(|deadline_us| timers.set_earlier(Timer::Recovery, deadline_us));
+        [20, 25].into_iter().for_each(|deadline_us| timers.set_earlier(Timer::AgeReport, deadline_us));
         assert_eq!(timers.get_next_deadline_us(), 20);
-        timers.set(Timer::Recovery, None);
+        timers.set(Timer::AgeReport, None);
         assert_eq!(timers.get_next_deadline_us(), 30);
     }
 }

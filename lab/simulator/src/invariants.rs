@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use framelog_node::Node;
 use framelog_population::Population;
 use framelog_protocol::{Entry, History, MemberId, NodeId, RoomId};
-use framelog_replication::{Ballot, Log, RecoveryRule, Replica};
+use framelog_replication::{Ballot, Log, Replica};
 use rustc_hash::FxHashMap;
 
 use crate::coverage::Coverage;
@@ -31,7 +31,6 @@ struct ReplicaPhase {
     is_leader: bool,
     has_learner: bool,
     is_changing_membership: bool,
-    is_awaiting_witnesses: bool,
     has_ended: bool,
 }
 
@@ -53,7 +52,6 @@ impl ObservedReplica {
                 is_leader: replica.is_leader(),
                 has_learner: replica.get_replacement().is_some(),
                 is_changing_membership: replica.is_leader() && replica.is_changing_membership(),
-                is_awaiting_witnesses: replica.get_witness_request().is_some(),
                 has_ended: history.is_some_and(History::has_ended),
             },
             commit: (commit_length, log.get_hash(commit_length).unwrap_or(0)),
@@ -74,13 +72,11 @@ struct ObservedNode {
 /// All that is known of one room.
 #[derive(Debug, Default)]
 pub(crate) struct ObservedRoom {
-    /// For each epoch, the chain hash at each committed length from 1 on.
-    committed_hashes: BTreeMap<u64, Vec<u64>>,
+    /// The chain hash at each committed length from 1 on.
+    committed_hashes: Vec<u64>,
     /// For each chain hash, the servers that have ever had that prefix on disk.
     durable_servers: FxHashMap<u64, u64>,
     leaders: BTreeMap<Ballot, MemberId>,
-    /// A recovery by witnesses from an old disk may drop entries that were committed and reached no player.
-    may_have_lost_entries: bool,
     /// The servers of the members that the newest leader last named.
     pub servers: Vec<usize>,
     /// One bit for each server that a replica has ever named as a member, or that has held one.
@@ -92,28 +88,24 @@ pub(crate) struct ObservedRoom {
     /// A client has had a token for the room.
     pub has_had_client: bool,
     pub frame_count: u32,
-    /// The length of the match after `frame_count` frames.
-    pub remaining_us: u64,
     /// When the committed frame count last rose.
     pub last_frame_us: u64,
     pub has_ended: bool,
 }
 
 impl ObservedRoom {
-    /// Returns the chain hashes of the committed entries in the newest epoch.
     pub fn get_committed_hashes(&self) -> &[u64] {
-        self.committed_hashes.values().next_back().map_or(&[], Vec::as_slice)
+        &self.committed_hashes
     }
 
-    /// Like [`Log::get_hash`]. A length before the tail is looked up in the committed history that has the checkpoint.
+    /// Like [`Log::get_hash`]. A length before the tail is looked up in the committed history, if that has the checkpoint.
     pub fn get_hash(&self, log: &Log, length: u32) -> Option<u64> {
         let tail_start = log.get_tail_start();
         if length >= tail_start {
             return log.get_hash(length);
         }
-        let has_checkpoint =
-            |hashes: &&Vec<u64>| hashes.get(tail_start as usize - 1).copied() == log.get_hash(tail_start);
-        self.committed_hashes.values().find(has_checkpoint).map(|hashes| hashes[length as usize - 1])
+        let has_checkpoint = self.committed_hashes.get(tail_start as usize - 1).copied() == log.get_hash(tail_start);
+        has_checkpoint.then(|| self.committed_hashes[length as usize - 1])
     }
 
     pub fn is_durable_on(&self, chain_hash: u64, server: usize) -> bool {
@@ -122,35 +114,24 @@ impl ObservedRoom {
 
     /// Checks the entries that `replica` has committed beyond `checked_length`.
     fn check_commit(&mut self, replica: &Replica, checked_length: u32) -> Result<(), String> {
-        let (epoch, log) = (replica.get_committed_epoch(), replica.get_log());
-        let known_length = self.committed_hashes.entry(epoch).or_default().len() as u32;
+        let (commit_length, known_length) = (replica.get_commit_length(), self.committed_hashes.len() as u32);
         // Chain hashes are equal only if the prefixes are, so the last of the known entries stands for all of them.
-        let commit_length = replica.get_commit_length();
-        // A replica that catches up after a recovery has committed only part of the adopted log, in its older epochs.
-        let is_adopted =
-            |hashes: &Vec<u64>| hashes.get(commit_length as usize - 1).copied() == log.get_hash(commit_length);
-        if commit_length == 0 || self.committed_hashes.range(epoch + 1..).any(|(_, hashes)| is_adopted(hashes)) {
-            return Ok(());
-        }
         for length in known_length.min(commit_length).max(1)..=commit_length {
-            let hash = self.get_hash(log, length).ok_or_else(|| {
+            let hash = self.get_hash(replica.get_log(), length).ok_or_else(|| {
                 format!("committed length {length} is in neither the tail nor a committed checkpoint")
             })?;
-            for (other_epoch, hashes) in &self.committed_hashes {
-                let is_exempt = *other_epoch != epoch && self.may_have_lost_entries;
-                if hashes.get(length as usize - 1).is_some_and(|other_hash| *other_hash != hash) && !is_exempt {
-                    return Err(format!(
-                        "the prefix of length {length} committed in epoch {epoch:#x} differs from the one committed \
-                         in epoch {other_epoch:#x}; the previous commit length was {checked_length}"
-                    ));
-                }
-            }
             if length > known_length {
                 let server_count = self.durable_servers.get(&hash).map_or(0, |servers| servers.count_ones());
                 if server_count < 2 {
                     return Err(format!("length {length} is committed, but durable on {server_count} servers"));
                 }
-                self.committed_hashes.entry(epoch).or_default().push(hash);
+                self.committed_hashes.push(hash);
+            } else if self.committed_hashes[length as usize - 1] != hash {
+                return Err(format!(
+                    "the prefix of length {length} committed in epoch {:#x} differs from one committed earlier; the \
+                     previous commit length was {checked_length}",
+                    replica.get_committed_epoch()
+                ));
             }
         }
         Ok(())
@@ -171,8 +152,6 @@ impl ObservedRoom {
     fn record_progress(&mut self, now_us: u64, history: &History) {
         if history.get_frame_count() > self.frame_count {
             (self.frame_count, self.last_frame_us) = (history.get_frame_count(), now_us);
-            let settings = history.get_settings();
-            self.remaining_us = settings.get_frame_time_us(settings.frame_limit - self.frame_count);
         }
         self.has_ended |= history.has_ended();
     }
@@ -182,8 +161,6 @@ impl ObservedRoom {
 pub(crate) struct Invariants {
     pub rooms: BTreeMap<RoomId, ObservedRoom>,
     nodes: FxHashMap<NodeId, ObservedNode>,
-    /// Set once any disk has lost synchronized data.
-    pub has_damaged_disk: bool,
     /// Collected only if it is `Some`.
     pub transitions: Option<Vec<Transition>>,
     pub coverage: Coverage,
@@ -296,7 +273,6 @@ impl Invariants {
             let members =
                 || replica.get_members().map(|member| member.id.node_id.to_string()).collect::<Vec<_>>().join(" ");
             tracing::debug!(room = %room_id, members = members(), length = current.log_length, commit_length, "{:x?}", current.phase);
-            self.coverage.add_count("log.witness_requests", current.phase.is_awaiting_witnesses.into());
             self.coverage.add_count("log.joint_configurations", (replica.get_members().count() > 3).into());
             let server = member_id.node_id.server_id.0 as usize;
             self.transitions.iter_mut().for_each(|transitions| transitions.push(Transition { room_id, server }));
@@ -307,8 +283,6 @@ impl Invariants {
         self.coverage.add_count("log.truncations", (current.log_length < previous.log_length).into());
         self.coverage.add_count("log.commit_length_decreases", (commit_length < previous.commit.0).into());
         if current.commit != previous.commit {
-            room.may_have_lost_entries |= self.has_damaged_disk
-                && replica.get_recoveries().any(|recovery| recovery.rule == RecoveryRule::Witnesses);
             room.check_commit(replica, previous.commit.0)?;
             if let Some(history) = history {
                 if log.get_hash(history.get_length()) != Some(history.get_hash())

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use framelog_population::{Population, PopulationConfig};
 use framelog_record::{Recorder, Report, ServerRecord, ShardResult, Timeline, write_run_files};
-use framelog_scenario::{DiskState, FaultAction, FaultPlan, RestartDisk, Scenario, ServerAction, Size};
+use framelog_scenario::{FaultAction, FaultPlan, RestartDisk, Scenario, ServerAction, Size};
 use rayon::prelude::*;
 
 use crate::address::{MAX_SHARD_COUNT, MAX_THREAD_COUNT, get_advertised_address};
@@ -57,8 +57,6 @@ pub(crate) struct Simulation {
     pub api_servers: Vec<usize>,
     /// See [`Timeline::majority_times_us`].
     pub majority_times_us: BTreeMap<u64, Vec<Range<u64>>>,
-    /// See [`Timeline::seat_wait_times_us`].
-    pub seat_wait_times_us: BTreeMap<u64, Vec<Range<u64>>>,
     next_sample_us: u64,
 }
 
@@ -121,7 +119,6 @@ impl Simulation {
             server_records,
             api_servers: (0..size.servers).collect(),
             majority_times_us: BTreeMap::new(),
-            seat_wait_times_us: BTreeMap::new(),
             next_sample_us: 0,
         })
     }
@@ -196,11 +193,6 @@ impl Simulation {
         while let Some(FaultAction { server, action }) = self.plan.poll_action(now_us) {
             set_trace_context(now_us, None);
             tracing::info!("FAULT server {server}: {action:?}");
-            if let ServerAction::Start { disk: RestartDisk { state: DiskState::Empty | DiskState::Snapshot, .. } } =
-                action
-            {
-                self.invariants.iter_mut().for_each(|invariants| invariants.has_damaged_disk = true);
-            }
             self.servers[server].execute_action(&self.network, now_us, action);
             self.report_exit(server);
         }
@@ -250,7 +242,6 @@ impl Simulation {
             harness_failures,
             false_suspicion_count,
             majority_times_us: self.majority_times_us,
-            seat_wait_times_us: self.seat_wait_times_us,
             ..Timeline::from_fault_plan(&self.plan, self.server_records)
         };
         if let Some(directory) = record_directory {

@@ -7,18 +7,16 @@
 
 mod discovery;
 mod hedging;
-mod pause_monitor;
 mod receive;
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{DatagramQueue, Hello, LeaseStatus, Receipt, SessionId, Token, Upstream, Witness};
+use framelog_protocol::{DatagramQueue, Hello, Receipt, SessionId, Token, Upstream};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::discovery::Discovery;
 use self::hedging::{FrameMonitor, SilenceDetector, StandbyCopies, StreamMonitor};
-use self::pause_monitor::PauseMonitor;
 pub(crate) use self::receive::Received;
 use crate::Observer;
 use crate::link::Link;
@@ -56,13 +54,8 @@ pub(crate) struct Round {
     pub silence_timeout_us: u64,
     /// A leader that defers frames may be silent for this much longer.
     pub deferral_us: u64,
-    /// The chain hash at `Upstream::acknowledged_length`.
-    pub log_hash: u64,
-    /// The receipt for that prefix, or for a longer one that an earlier session has received.
+    /// The receipt for the acknowledged prefix, or for a longer one that an earlier session has received.
     pub receipt: Option<Receipt>,
-    /// The status of the session's witness lease until `lease_end_us`.
-    pub lease_status: LeaseStatus,
-    pub lease_end_us: u64,
     /// The acknowledged frames.
     pub frame_count: u32,
     /// The local input of frame `frame_count` is the same as the latest confirmed one.
@@ -106,7 +99,6 @@ pub(crate) struct Connections {
     silence_detector: SilenceDetector,
     frame_monitor: FrameMonitor,
     stream_monitor: StreamMonitor,
-    pause_monitor: PauseMonitor,
     standby_copies: StandbyCopies,
     /// Probes go to all replicas at once, so that even a brief return reaches one that has a majority.
     next_probe_us: u64,
@@ -149,7 +141,6 @@ impl Connections {
             silence_detector: SilenceDetector::default(),
             frame_monitor: FrameMonitor::default(),
             stream_monitor: StreamMonitor::default(),
-            pause_monitor: PauseMonitor::default(),
             standby_copies: StandbyCopies::default(),
             next_probe_us: 0,
             mismatched_version: None,
@@ -192,11 +183,6 @@ impl Connections {
 
     pub fn is_interrupted(&self, now_us: u64) -> bool {
         now_us >= self.primary_heard_us + INTERRUPTION_TIMEOUT_US
-    }
-
-    /// See [`PauseMonitor::update_timeout_extension_ms`].
-    pub fn update_timeout_extension_ms(&mut self, paused_us: u64) -> u32 {
-        self.pause_monitor.update_timeout_extension_ms(paused_us)
     }
 
     pub fn is_reply_due(&self) -> bool {
@@ -277,7 +263,6 @@ impl Connections {
         if self.is_spectator {
             self.frame_monitor.handle_round(now_us, round.frame_count, self.token.settings.get_frame_time_us(1));
         }
-        self.pause_monitor.handle_round(message.acknowledged_length);
         let lacks_entries = (round.has_backlog || message.gaps.is_some()) && !message.awaits_snapshot;
         self.stream_monitor.handle_round(
             now_us,
@@ -309,7 +294,6 @@ impl Connections {
             let copy = Upstream {
                 // An ordinary keepalive would end the subscription that the copies maintain.
                 wants_entries: successor.is_keepalive_due(now_us + PROBE_INTERVAL_US),
-                epoch: self.epoch,
                 replica_list_version: successor.replica_list_version,
                 path_response: successor.path_challenge,
                 checksums: None,
@@ -388,19 +372,8 @@ impl Connections {
                 },
                 // The answers to its hedges may be all that a spectator gets.
                 has_narrow_downlink: is_hedge && round.has_narrow_downlink && !self.is_spectator,
-                epoch: self.epoch,
                 replica_list_version: link.replica_list_version,
                 path_response: link.path_challenge,
-                witness: link.witness_request.map(|nonce| match round.receipt {
-                    Some(Receipt { length, hash, .. }) => Witness { nonce, length, hash },
-                    None => Witness { nonce, length: message.acknowledged_length, hash: round.log_hash },
-                }),
-                lease_status: match now_us < round.lease_end_us + u64::from(link.promise_age_ms) * 1000 {
-                    true => round.lease_status,
-                    false => LeaseStatus::Expired,
-                },
-                receipt_tag: link.witness_request.and(round.receipt).map(|receipt| receipt.tag),
-                receipt_epoch: link.witness_request.and(round.receipt).map_or(0, |receipt| receipt.epoch),
                 checksums: message.checksums.filter(|_| is_primary || message.is_leaving),
                 inputs: message.inputs.filter(|_| is_full),
                 ..*message
@@ -419,9 +392,7 @@ impl Connections {
                 || link.path_challenge.is_some();
             // The replica may have lost entries without knowing it. The receipt mostly replaces padding.
             // A delayed spectator shows with it how far another replica has let it watch.
-            if let Some(receipt) =
-                round.receipt.filter(|_| (is_padded || self.is_spectator) && message.witness.is_none())
-            {
+            if let Some(receipt) = round.receipt.filter(|_| is_padded || self.is_spectator) {
                 message.set_unrequested_receipt(receipt);
             }
             let padded_bytes =

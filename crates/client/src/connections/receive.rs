@@ -18,9 +18,6 @@ const MAX_REPORT_GAP_US: u64 = 250_000;
 const MAX_ANSWER_GAP_US: u64 = 1_000_000;
 /// A relayed client returns to the leader after this many answers from it without a timeout between them.
 const RELAY_EXIT_ANSWER_COUNT: u8 = 4;
-/// A request for testimony is ignored until the leader has been silent for this long. Testifying means discarding the
-/// leader's epoch, and the request may come from former replicas that have missed their removal.
-const WITNESS_DELAY_US: u64 = 150_000;
 /// If a replica has held a datagram for this much longer than it is old by the local clock, that clock was stopped.
 const MAX_EXCESS_HOLD_US: u64 = 100_000;
 
@@ -39,8 +36,6 @@ pub(crate) struct Received<'a> {
     pub sent_us: Option<u64>,
     /// The number of the sender's datagrams that are missing directly before this one.
     pub lost_count: u32,
-    /// When the datagram with `message.takeover_sequence` was sent.
-    pub takeover_us: Option<u64>,
 }
 
 fn has_entries(message: &Downstream<'_>) -> bool {
@@ -74,18 +69,11 @@ impl Connections {
                 {
                     self.leader_answer_count = 0;
                 }
-                if message.role == ReplicaRole::Leaderless {
-                    self.pause_monitor.handle_leaderless_message(now_us, &message);
-                }
-                let takeover_us =
-                    message.takeover_sequence.and_then(|sequence| self.links[index].get_send_time_us(now_us, sequence));
                 let sent_us = lost_count.and_then(|_| self.handle_status(now_us, index, &message));
                 if message.epoch < self.epoch {
-                    // The recorded epoch may never begin, and no leader exceeds it for a session that it refuses.
-                    let is_current = self.leader.is_none() && message.role != ReplicaRole::Leaderless;
-                    message = Downstream { refusal: message.refusal.filter(|_| is_current), ..Downstream::default() };
+                    message = Downstream::default();
                 }
-                Some(Received { message, sent_us, lost_count: lost_count.unwrap_or(0), takeover_us })
+                Some(Received { message, sent_us, lost_count: lost_count.unwrap_or(0) })
             }
             PacketKind::HelloReply => {
                 let hello = *self.links[index].hello.as_deref()?;
@@ -154,12 +142,7 @@ impl Connections {
         let source = link.address;
         let has_new_challenge = message.path_challenge.is_some() && message.path_challenge != link.path_challenge;
         link.is_reply_due |= has_new_challenge;
-        let has_other_leader =
-            self.leader.is_some_and(|leader| leader != source) && now_us < self.primary_heard_us + WITNESS_DELAY_US;
-        let witness_request = message.witness_request.filter(|&epoch| epoch <= self.epoch || !has_other_leader);
-        link.is_reply_due |= witness_request.is_some() && witness_request != link.witness_request;
         link.path_challenge = message.path_challenge;
-        (link.witness_request, link.promise_age_ms) = (witness_request, message.promise_age_ms);
         link.unavailable_s = Some(message.unavailable_s);
         let is_reached = link.update_echo(message.timing);
         let sent_us = message.timing.and_then(|timing| link.get_send_time_us(now_us, timing.echoed_sequence));
@@ -181,9 +164,8 @@ impl Connections {
             // The client's address has changed, and the other replicas need the new one before a failover.
             self.broadcast_next_round();
         }
-        let seen_epoch = message.epoch.max(witness_request.unwrap_or(0));
-        if seen_epoch > self.epoch {
-            (self.epoch, self.term, self.leader) = (seen_epoch, 0, None);
+        if message.epoch > self.epoch {
+            (self.epoch, self.term, self.leader) = (message.epoch, 0, None);
         }
         if message.epoch < self.epoch {
             return None;

@@ -8,7 +8,6 @@ mod prefetch;
 mod simulation;
 mod snapshots;
 mod ticks;
-mod witness_lease;
 
 use std::net::SocketAddr;
 
@@ -103,7 +102,6 @@ pub struct Session {
     stall_check_us: u64,
     /// The interval before the latest `advance` was too long to be a rendered frame.
     was_suspended: bool,
-    witness_lease: witness_lease::WitnessLease,
     last_round_us: u64,
     next_round_us: u64,
     /// When confirmed frames are next handed to a game that no tick drives.
@@ -185,7 +183,6 @@ impl Session {
             other_entry_count: 0,
             stall_check_us: now_us,
             was_suspended: false,
-            witness_lease: witness_lease::WitnessLease::new(now_us),
             last_round_us: now_us,
             next_round_us: now_us,
             next_playback_us: now_us,

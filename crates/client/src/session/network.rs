@@ -58,7 +58,7 @@ impl Session {
         let route_source = SocketAddr::new(source.ip().to_canonical(), source.port());
         let Some(source) = self.connections.find_server(route_source).filter(|_| !self.is_closed()) else { return };
         let previous_leader = self.connections.get_leader();
-        let Some(Received { message, sent_us, lost_count, takeover_us }) =
+        let Some(Received { message, sent_us, lost_count }) =
             self.connections.receive(now_us, route_source, datagram, observer)
         else {
             return;
@@ -101,16 +101,11 @@ impl Session {
                 message.upstream_loss_mask,
             );
         }
-        // A session without its claim gets only the stable prefix.
-        let takeover_us = takeover_us.filter(|_| self.has_received_claim());
         let has_grown = message.entries.is_some_and(|span| {
             self.log.receive_span((source, message.epoch), &span, message.receipt_tag, &self.settings, observer)
         });
         if has_grown {
             self.input_repeats.handle_progress(now_us, self.settings.get_round_us());
-            if let Some(takeover_us) = takeover_us {
-                self.witness_lease.handle_takeover(takeover_us);
-            }
         }
         self.check_downlink(now_us, &message, lost_count);
         // Before the start, and during a spectator's delay, a healthy room has no entries to send.
@@ -119,12 +114,6 @@ impl Session {
         let is_idle = may_be_idle && self.log.get_backlog_count() == 0;
         if has_grown || (is_idle && message.is_seated && message.role != ReplicaRole::Leaderless) {
             (self.stalled_us, self.stall_check_us) = (0, self.stall_check_us.max(now_us));
-            // Before the start there is no timing report, and a replica sends only answers.
-            let is_untimed_answer = may_be_idle && self.connections.get_primary() == Some(source);
-            let contact_us = sent_us.or(is_untimed_answer.then_some(now_us));
-            if let Some(contact_us) = contact_us.filter(|_| !self.has_backlog()) {
-                self.witness_lease.handle_contact(contact_us);
-            }
         }
         // A replica serves an ended room's log without a claim.
         self.is_seated |= self.log.has_ended();
@@ -149,12 +138,6 @@ impl Session {
     /// Returns whether so many entries are missing that predicting is useless. Fewer are a gap under repair.
     pub(super) fn has_backlog(&self) -> bool {
         self.log.get_backlog_count() > self.config.prediction_window_frames || self.log.is_backlog_unknown()
-    }
-
-    /// Until then the session may get only the stable prefix, so no contact shows that it is caught up.
-    fn has_received_claim(&self) -> bool {
-        let state = self.log.get_history().and_then(|history| history.get_group_state(self.get_local_seats()));
-        state.is_some_and(|state| state.session_id == Some(self.connections.get_session_id()))
     }
 
     /// Returns for how many ticks a frame may be late without freezing this client.
@@ -192,20 +175,16 @@ impl Session {
         let min_silence_timeout_us = match self.is_spectator() {
             true if self.log.get_phase() == Phase::Running && !has_backlog => SPECTATOR_SILENCE_TIMEOUT_US,
             false if is_live => MIN_SILENCE_TIMEOUT_US,
-            // Spectators may be waiting for the acknowledgement of the last frames.
+            // The match ends once the leader has the final checksums.
             false if self.log.has_all_frames() => SPECTATOR_SILENCE_TIMEOUT_US,
             _ => IDLE_SILENCE_TIMEOUT_US,
         };
-        let (lease_status, lease_end_us) = self.witness_lease.get_status_and_end_us(self.has_received_claim());
         let round = Round {
             now_us,
             rtt_us: self.link_quality.get_rtt_us(),
             silence_timeout_us: (2 * self.clock.get_tick_us()).clamp(min_silence_timeout_us, IDLE_SILENCE_TIMEOUT_US),
             deferral_us: if is_live { self.clock.get_cadence().get_deferral_us() } else { 0 },
-            log_hash: self.log.get_hash(),
             receipt: self.log.receipt.filter(|receipt| receipt.length >= self.log.get_length()),
-            lease_status,
-            lease_end_us,
             frame_count: self.log.get_frame_count(),
             has_unchanged_input: self
                 .log
@@ -248,9 +227,9 @@ impl Session {
 
     /// Returns whether a leave that began at `start_us` ends unconfirmed. No seat expires in a pause, so it waits for the
     /// pause timeout, unless the reconnect window has passed since `answer_us` and no outcome would be lost.
-    fn is_leave_overdue(&mut self, now_us: u64, start_us: u64, answer_us: u64) -> bool {
+    fn is_leave_overdue(&self, now_us: u64, start_us: u64, answer_us: u64) -> bool {
         let (duration_us, window_us) = (now_us.saturating_sub(start_us), self.settings.get_reconnect_window_us());
-        let timeout_us = u64::from(self.update_pause_timeout_ms(duration_us)) * 1000;
+        let timeout_us = u64::from(self.get_pause_timeout_ms()) * 1000;
         let may_have_expired = now_us >= answer_us + window_us && !self.has_unlogged_outcome();
         duration_us >= window_us && (may_have_expired || duration_us >= timeout_us)
     }

@@ -111,18 +111,16 @@ impl Session {
         // The pause may have begun before this session, as it has for a relaunched app.
         let reported_us = u64::from(self.connections.get_reported_unavailable_s()) * 1_000_000;
         let paused_us = self.stalled_us.max(reported_us);
-        let timeout_ms = self.update_pause_timeout_ms(paused_us);
+        let timeout_ms = self.get_pause_timeout_ms();
         if paused_us >= (u64::from(timeout_ms) * 1000).max(self.get_max_idle_us()) {
             self.lifecycle = Lifecycle::Failed(self.connections.explain_timeout(timeout_ms));
         }
     }
 
-    /// Returns the timeout of a pause that has lasted for `paused_us`.
-    pub(super) fn update_pause_timeout_ms(&mut self, paused_us: u64) -> u32 {
+    pub(super) fn get_pause_timeout_ms(&self) -> u32 {
         // A player cannot tell its own outage from a pause, and must not give up a seat that the room still keeps.
         let extension_ms = self.settings.reconnect_window_ms.saturating_sub(RECONNECT_WINDOW_MS);
-        let check_ms = self.connections.update_timeout_extension_ms(paused_us);
-        self.config.pause_timeout_ms.saturating_add(extension_ms).saturating_add(check_ms)
+        self.config.pause_timeout_ms.saturating_add(extension_ms)
     }
 
     /// Returns for how long a healthy room may send no entry.

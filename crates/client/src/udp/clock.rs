@@ -1,4 +1,4 @@
-//! A monotonic clock that keeps running while the device sleeps, as a session's witness lease needs.
+//! A monotonic clock that keeps running while the device sleeps, so that a session can measure its absence.
 
 use std::time::Duration;
 

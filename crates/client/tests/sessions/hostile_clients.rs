@@ -58,13 +58,12 @@ fn false_epochs_delay_neither_the_start_nor_the_end() {
 }
 
 #[test]
-fn false_epochs_start_few_ballots() {
+fn false_epochs_start_no_ballot() {
     let mut world = World::with_room(SETTINGS.with_seat_count(3).with_join_timeout_ms(20_000), Vec::new());
     world.add_player(&world.get_token(0), SessionConfig::default());
     report_false_epochs(&mut world, 10_000, 1 << 32);
-    // Entry 0 and two claims precede one entry for each ballot.
-    let ballot_count = world.players[0].session.get_history().unwrap().get_length() - 3;
-    assert!((8..=10).contains(&ballot_count), "ballot_count is {ballot_count}");
+    // Entry 0 and two claims. Each ballot would add an entry.
+    assert_eq!(world.players[0].session.get_history().unwrap().get_length(), 3);
 }
 
 #[test]

@@ -2,7 +2,6 @@
 
 mod cadence;
 mod checksums;
-mod confirmed_end;
 mod delayed_spectators;
 mod features;
 mod history_files;
@@ -13,12 +12,12 @@ mod netcode;
 mod offline;
 mod player;
 mod reconnect;
+mod recovery;
 mod results;
 mod session_boundaries;
 mod simulation_options;
 mod situations;
 mod slow_rooms;
 mod snapshots;
-mod stable_prefix;
 mod throughput;
 mod world;

@@ -3,7 +3,7 @@
 use framelog_client::SessionState;
 use framelog_cluster::{ApiRequest, ApiResponse};
 
-use crate::world::{SETTINGS, World};
+use crate::world::{Restart, SETTINGS, World};
 
 const DRAIN_TIMEOUT_US: u64 = 3_000_000;
 
@@ -73,9 +73,9 @@ fn the_only_log_of_a_room_recovers_without_a_client_before_the_other_nodes_are_r
         world.run_for_ms(6000);
         world.is_running = [true; 3];
         // The first batch holds the boot id, so these two disks look as if the room never reached them.
-        others.into_iter().for_each(|index| world.restart_node_with_old_disk(index, 1));
-        // A room without an end first waits for its players.
-        let is_ready = (0..if has_end { 5000 } else { 25_000 }).any(|_| {
+        others.into_iter().for_each(|index| world.disks[index].truncate(1));
+        world.start_nodes(others, Restart::Reboot);
+        let is_ready = (0..5000).any(|_| {
             world.run_for_ms(1);
             others.iter().all(|&index| world.get_node(index).check_readiness().is_ok())
         });

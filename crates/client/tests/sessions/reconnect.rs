@@ -7,7 +7,7 @@ mod window_limits;
 use framelog_client::{Checkpoint, Event, JoinError, Refusal, Session, SessionConfig, SessionError, SessionState};
 
 use crate::player::{Execution, Player};
-use crate::world::{SETTINGS, World};
+use crate::world::{Restart, SETTINGS, World};
 
 const SEAT_EXPIRED: SessionState = SessionState::Failed(SessionError::Refused(Refusal::SeatExpired));
 
@@ -169,7 +169,7 @@ fn run_return_before_restart(world: World, absence_ms: u64, pause_ms: u64, node_
     let mut world = run_return_in_pause(world, absence_ms, pause_ms, node_index);
     (0..3).for_each(|index| world.restart_node(index));
     world.is_running = [true; 3];
-    world.run_seat_wait();
+    assert!(world.wait_for_leader(1000));
     world
 }
 
@@ -283,19 +283,17 @@ fn frames_that_a_roommate_queued_in_a_power_loss_do_not_shorten_the_window() {
         for (absence_ms, is_seated) in [(19_000, true), (24_000, false)] {
             let config = SessionConfig { prediction_window_frames: 10 * tick_hz, ..SessionConfig::default() };
             let mut world = World::with_room(SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000), Vec::new());
-            // Player 0 is offline throughout the waits for it, which its own timeout counts.
-            let pause_timeout_ms = config.pause_timeout_ms + if second_restart_count == 3 { 21_000 } else { 0 };
-            world.add_player(&world.get_token(0), SessionConfig { pause_timeout_ms, ..config });
+            world.add_player(&world.get_token(0), config);
             world.add_player(&world.get_token(1), config);
             world.run_for_ms(3000);
             pause_majority_for_10_s(&mut world);
             world.players[0].set_link_up(false);
-            (0..3).for_each(|index| world.restart_node(index));
-            world.run_seat_wait();
+            world.start_nodes(0..3, Restart::Reboot);
+            assert!(world.wait_for_leader(1500));
             world.run_for_ms(4000);
             let leader = world.get_leader();
             (0..second_restart_count).for_each(|offset| world.restart_node((leader + offset) % 3));
-            (second_restart_count == 3).then(|| world.run_seat_wait());
+            assert!(second_restart_count < 3 || world.wait_for_leader(1000));
             let state = reconnect_after(&mut world, absence_ms - 4000);
             assert!(!world.players[1].session.is_closed() && world.players[0].session.is_closed() != is_seated);
             assert_eq!(

@@ -6,6 +6,7 @@ use std::net::SocketAddr;
 use framelog_client::{DatagramQueue, RoomSettings, SeatSet, SessionConfig};
 use framelog_cluster::{ApiRequest, ApiResponse, ClusterConfig, CreatedRoom};
 use framelog_fs::MemoryFileSystem;
+use framelog_marker::{HostMemory, LogId};
 use framelog_node::{HistoryConfig, Node, NodeConfig};
 use framelog_protocol::{BootId, Hello, KeyRing, Member, MemberId, NodeId, ServerId, Zone};
 
@@ -17,6 +18,19 @@ const CLIENT_PORT: u16 = 7000;
 const PEER_PORT: u16 = 7100;
 
 pub const SETTINGS: RoomSettings = RoomSettings::new(2, 60, 8).with_join_timeout_ms(5000).with_frame_limit(100_000);
+
+/// What a node's host keeps while the node is down.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Restart {
+    /// The marker in the host's memory shows whether the disk is complete.
+    Process,
+    /// The marker is lost.
+    Reboot,
+}
+
+impl Restart {
+    pub const ALL: [Self; 2] = [Self::Process, Self::Reboot];
+}
 
 struct Datagram {
     source: SocketAddr,
@@ -48,6 +62,7 @@ pub struct World {
     /// How far each node's clock is ahead of `now_us`.
     clock_offsets_us: [u64; 3],
     nodes: Vec<Node>,
+    host_memories: [HostMemory; 3],
     room: Option<CreatedRoom>,
     /// Keyed by arrival time and send order.
     in_flight: BTreeMap<(u64, u64), Datagram>,
@@ -112,6 +127,7 @@ impl World {
             has_peer_link: [true; 3],
             is_peer_link_blocked: Default::default(),
             nodes: (0..3).map(|index| create_node(index, 0, 0, replay_retention_s)).collect(),
+            host_memories: Default::default(),
             has_client_backlog: [false; 3],
             room: None,
             in_flight: BTreeMap::new(),
@@ -119,6 +135,7 @@ impl World {
             disks: Default::default(),
             client_datagrams: DatagramQueue::default(),
         };
+        (0..3).for_each(|index| world.verify_disk(index));
         world.run_for_ms(3000);
         match world.call_api(ApiRequest::CreateRoom {
             metadata: String::new(),
@@ -159,13 +176,7 @@ impl World {
         self.disks[index].len()
     }
 
-    /// Restarts a node with the first `batch_count` batches of its WAL.
-    pub fn restart_node_with_old_disk(&mut self, index: usize, batch_count: usize) {
-        self.disks[index].truncate(batch_count);
-        self.restart_node(index);
-    }
-
-    /// Restarts a node with its disk.
+    /// Restarts the process of a node, with its disk and its marker.
     pub fn restart_node(&mut self, index: usize) {
         self.file_systems[index] = MemoryFileSystem::default();
         self.restart_counts[index] += 1;
@@ -174,6 +185,38 @@ impl World {
         for (sequence, batch) in &self.disks[index] {
             self.nodes[index].restore_batch(*sequence, batch).unwrap();
         }
+        self.verify_disk(index);
+    }
+
+    /// Restarts the nodes of `indices` with their disks, whether they were running or not.
+    pub fn start_nodes(&mut self, indices: impl IntoIterator<Item = usize>, restart: Restart) {
+        for index in indices {
+            if restart == Restart::Reboot {
+                self.host_memories[index] = HostMemory::default();
+            }
+            self.restart_node(index);
+            self.is_running[index] = true;
+        }
+    }
+
+    fn verify_disk(&mut self, index: usize) {
+        let proofs = self.host_memories[index].start_server(&[self.nodes[index].get_restored_log()]);
+        self.nodes[index].set_disk_proof(proofs[0]);
+    }
+
+    /// Returns a running node whose replica leads the room.
+    pub fn find_leading_node(&self) -> Option<usize> {
+        let is_leader =
+            |node: &Node| node.get_room(self.get_room().room_id).is_some_and(|room| room.get_replica().is_leader());
+        (0..3).find(|&index| self.is_running[index] && is_leader(&self.nodes[index]))
+    }
+
+    /// Runs until a running node leads the room, and returns false if none does within `timeout_ms`.
+    pub fn wait_for_leader(&mut self, timeout_ms: u64) -> bool {
+        (0..timeout_ms * 1000 / STEP_US).any(|_| {
+            self.run_step(STEP_US);
+            self.find_leading_node().is_some()
+        })
     }
 
     pub fn get_node(&mut self, index: usize) -> &mut Node {
@@ -279,6 +322,7 @@ impl World {
             && let Some(sequence) = node.poll_wal_batch(&mut batch)
         {
             self.disks[index].push((sequence, batch));
+            self.host_memories[index].record_sync(LogId(0), sequence, 0);
             node.handle_wal_synced(now_us, sequence);
             node.advance(now_us);
         }

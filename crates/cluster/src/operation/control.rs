@@ -40,7 +40,7 @@ impl ControlRequest {
             }
             Self::SeatToken { seat, is_backfill, .. } => {
                 match (find_generation(seat)?, info.seats.get(seat), is_backfill) {
-                    // An earlier request has reopened the seat, and its entry may not be stable yet.
+                    // An earlier request has reopened the seat, and its entry may not be committed yet.
                     (generation @ 1.., Some(SeatStatus::Unclaimed), _) => {
                         Control::Reopen { seat, generation: generation - 1 }
                     }

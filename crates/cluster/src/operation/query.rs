@@ -154,11 +154,10 @@ impl RoomQuery {
             && (!round.is_settled(context, SILENCE_TIMEOUT_US) || round.iter_replies().any(can_serve_replay));
         let get_descriptions = || {
             round.iter_replies().filter_map(|(holder, reply)| match reply {
-                Reply::Room { info, replay_size, is_current, may_lack_frames, has_hung_disk }
+                Reply::Room { info, replay_size, is_current, has_hung_disk }
                     if !(self.failed_holders.contains(&holder.id) || *has_hung_disk && skips_hung_disks) =>
                 {
-                    let is_incomplete = *may_lack_frames && matches!(self.kind, QueryKind::Inspect);
-                    Some((*holder, info, *replay_size, *is_current && !is_incomplete))
+                    Some((*holder, info, *replay_size, *is_current))
                 }
                 _ => None,
             })

@@ -140,11 +140,9 @@ impl Host for TestHost<'_> {
     fn get_room(&self, room_id: RoomId) -> Option<LocalRoom<'_>> {
         let room = self.world.rooms.get(&room_id).filter(|room| room.is_committed_at(&self.local))?;
         Some(LocalRoom {
-            frame_count: room.history.get_frame_count(),
             history: &room.history,
             replicas: room.members.to_vec(),
             leader: Some(room.members[0].id),
-            may_lack_frames: false,
             is_current: room.members[0] == self.local,
         })
     }

@@ -94,7 +94,7 @@ impl Node {
         if !replica.is_leader() {
             self.context.send_message(leader, PeerMessage::Hello(datagram));
         } else if replica.get_members().any(|voter| self.context.detector.is_suspected(voter.id))
-            && !(room.is_taking_over(now_us) || room.is_awaiting_absent_players(now_us))
+            && !room.is_taking_over(now_us)
             && room.can_plan_transfer(sender.id)
         {
             self.apply_action(Action::TransferLeadership { room_id, target_id: sender.id });

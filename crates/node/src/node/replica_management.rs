@@ -95,10 +95,6 @@ impl Node {
                 slot.room
                     .update_replica(now_us, &mut context.get_host(room_id), |replica, _| replica.abort_replacement());
             }
-            Action::RequestAcknowledgement(room_id) => {
-                let Some(index) = rooms.find_index(room_id) else { return };
-                rooms.update_room(index, context, |room, host| room.request_acknowledgement(host));
-            }
             Action::DiscardReplica(room_id) => {
                 let Some(index) = rooms.find_index(room_id) else { return };
                 tracing::debug!(room = %room_id, "discarding a replica of a room that has gone on without it");

@@ -139,10 +139,6 @@ impl CopyCheck<'_> {
             _ if replica.is_last_log(local_id.node_id, |node_id| has_left_for_good(self.cluster, node_id)) => {
                 MAX_AWAITED_RECOVERY_US
             }
-            // Otherwise one absent player would stop the whole cluster's room creation after a power loss.
-            _ if room.is_checking_history(self.view.now_us) && replica.are_peer_logs_intact() => {
-                MAX_AWAITED_RECOVERY_US
-            }
             Some(Recoverability::Recoverable) => return true,
             _ if !has_kept_log => return true,
             Some(Recoverability::Unknown) if room.get_connection_count() == 0 => MAX_AWAITED_RECOVERY_US,

@@ -4,20 +4,17 @@
 //! Only the leader can tell them from a replica's own lag, so it reports them. See `journal/spectator-early-after-a-pause.md`.
 
 use framelog_protocol::{History, RoomSettings};
-use framelog_replication::{MAX_NOTE_COUNT, Replica};
+use framelog_replication::Replica;
 
 use super::AGE_REPORT_INTERVAL_US;
 use crate::Host;
+use crate::local_state::{LocalRoomState, MAX_LATE_FRAME_COUNT, StoredLateFrame};
 use crate::message::RoomMessage;
 
 /// A commit counts as late if it follows the previous one by this much more than a tick.
 pub(crate) const MIN_LATENESS_US: u64 = 100_000;
-/// Beyond this count a frame is forgotten: one that another covers, or else the oldest.
-const MAX_FRAME_COUNT: usize = 8;
 /// Exceeds the interval at which the leader repeats its reports.
 const REPORT_TIMEOUT_US: i64 = 1_300_000;
-/// Each frame has two notes: its number, and by how many milliseconds its origin follows that of the newest frame.
-pub(crate) const FIRST_LATE_FRAME_NOTE_INDEX: usize = MAX_NOTE_COUNT - 2 * MAX_FRAME_COUNT;
 /// A smaller change of a note is the jitter of commits, and is not written.
 const NOTE_TOLERANCE_MS: u32 = 30;
 
@@ -53,14 +50,8 @@ pub(crate) struct LateFrames {
     local_frame: Option<(u32, u32)>,
     /// The frame that this replica has committed late as a follower. It counts until a lost report would have been repeated.
     unreported_frame: Option<LateFrame>,
-    loaded_notes: Vec<[u32; 2]>,
+    loaded_notes: Vec<StoredLateFrame>,
     loaded_us: u64,
-}
-
-fn iter_notes(replica: &Replica) -> impl Iterator<Item = [u32; 2]> {
-    (FIRST_LATE_FRAME_NOTE_INDEX..MAX_NOTE_COUNT)
-        .step_by(2)
-        .map(|index| [replica.get_note(index), replica.get_note(index + 1)])
 }
 
 impl LateFrames {
@@ -92,7 +83,7 @@ impl LateFrames {
             later.frame > earlier.frame && later.get_origin_us(settings) >= earlier.get_origin_us(settings)
         };
         self.frames.insert(self.frames.partition_point(|known| known.frame < new.frame), new);
-        if self.frames.len() > MAX_FRAME_COUNT {
+        if self.frames.len() > MAX_LATE_FRAME_COUNT {
             let is_covered = |earlier: &LateFrame| self.frames.iter().any(|later| covers(later, earlier));
             self.frames.remove(self.frames.iter().position(is_covered).unwrap_or(0));
         }
@@ -117,24 +108,29 @@ impl LateFrames {
         replica: &mut Replica,
         host: &mut impl Host,
     ) {
-        let mut notes = [[0; 2]; MAX_FRAME_COUNT];
+        let mut notes = [StoredLateFrame::default(); MAX_LATE_FRAME_COUNT];
         for (note, late_frame) in notes.iter_mut().zip(&self.frames) {
             let offset_us = late_frame.get_origin_us(settings) - newest.get_origin_us(settings);
             if offset_us > MIN_LATENESS_US as i64 {
-                *note = [late_frame.frame, u32::try_from(offset_us / 1000).unwrap_or(u32::MAX)];
+                let offset_ms = u32::try_from(offset_us / 1000).unwrap_or(u32::MAX);
+                *note = StoredLateFrame { frame: late_frame.frame, offset_ms };
             }
         }
-        let has_changed =
-            |(new, old): (&[u32; 2], [u32; 2])| new[0] != old[0] || new[1].abs_diff(old[1]) > NOTE_TOLERANCE_MS;
-        if notes.iter().zip(iter_notes(replica)).any(has_changed) {
-            replica.set_notes(FIRST_LATE_FRAME_NOTE_INDEX, notes.into_iter().flatten(), host);
-        }
+        let has_changed = |(new, old): (&StoredLateFrame, StoredLateFrame)| {
+            new.frame != old.frame || new.offset_ms.abs_diff(old.offset_ms) > NOTE_TOLERANCE_MS
+        };
+        LocalRoomState::update(replica, host, |state| {
+            if notes.iter().zip(state.late_frames).any(has_changed) {
+                state.late_frames = notes;
+            }
+        });
     }
 
     /// Reads what [`Self::store_frames`] wrote before a restart.
     pub fn load_notes(&mut self, now_us: u64, replica: &Replica) {
         self.loaded_us = now_us;
-        self.loaded_notes = iter_notes(replica).filter(|[_, offset_ms]| *offset_ms > 0).collect();
+        self.loaded_notes =
+            LocalRoomState::load(replica).late_frames.into_iter().filter(|stored| stored.offset_ms > 0).collect();
     }
 
     pub fn has_loaded_notes(&self) -> bool {
@@ -148,7 +144,7 @@ impl LateFrames {
 
     /// Dates the loaded frames by the `newest` one. Of several calls, the earliest date counts.
     pub fn restore_frames(&mut self, newest: LateFrame, settings: &RoomSettings) {
-        for [frame, offset_ms] in self.loaded_notes.clone() {
+        for StoredLateFrame { frame, offset_ms } in self.loaded_notes.clone() {
             let origin_us = newest.get_origin_us(settings) + i64::from(offset_ms) * 1000;
             let commit_us = origin_us + settings.get_frame_time_us(frame) as i64;
             self.insert_frame(LateFrame { frame, commit_us }, settings);

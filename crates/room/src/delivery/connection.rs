@@ -39,8 +39,6 @@ const BUDGET_RETRY_US: u64 = 4000;
 const DOWNSTREAM_OVERHEAD_BYTES: usize = 44;
 /// A lost upstream datagram is reported in this many messages, in case some of them are lost too.
 const LOSS_REPORT_COUNT: u8 = 3;
-/// A takeover is reported in at most this many messages, so that its 16-bit sequence cannot name a later datagram.
-const MAX_TAKEOVER_REPORT_COUNT: u8 = 128;
 /// A connected client causes a timing report more often, even if two of its probes are lost.
 const MAX_TIMING_GAP_US: u64 = 400_000;
 /// A client that lacks more entries is catching up, and a second stream would only congest its link.
@@ -58,7 +56,7 @@ pub(super) struct Offer<'a> {
     pub cached_receipt: Option<(u32, u32)>,
 }
 
-/// What only the handshake, a pause and a snapshot's transfer read.
+/// What only the handshake, a spectator's delay and a snapshot's transfer read.
 #[derive(Debug)]
 struct ColdState {
     client_nonce: HandshakeNonce,
@@ -68,8 +66,6 @@ struct ColdState {
     is_confirmed: bool,
     /// When the budget for transfers is full again.
     transfer_budget_full_us: u64,
-    /// The newest upstream sequence at the latest message without a leader.
-    takeover_sequence: u16,
     /// The highest length that a delayed spectator has been sent, or has shown a receipt for.
     proven_length: u32,
     playback_start: Option<PlaybackStart>,
@@ -85,7 +81,7 @@ pub(super) struct Connection {
     /// Whether an upstream message has proved that the hello was not a replay.
     is_established: bool,
     wants_relay: bool,
-    accepts_receipts: bool,
+    needs_receipts: bool,
     awaits_snapshot: bool,
     needs_answer: bool,
     /// The stream began without a request, at an estimate of the client's length.
@@ -110,8 +106,6 @@ pub(super) struct Connection {
     is_throttled: bool,
     /// The number of further messages that report which upstream datagrams were lost.
     loss_report_count: u8,
-    /// The number of further messages that report `takeover_sequence`.
-    takeover_report_count: u8,
     checksum_acknowledgement: Option<NonZeroU32>,
     window: SendWindow,
     path: Path,
@@ -135,7 +129,7 @@ impl Connection {
             claim_count: cookie.claim_count,
             is_established: false,
             wants_relay: false,
-            accepts_receipts: hello.accepts_receipts && hello.grant != Grant::Spectator { delay_ms: 0 },
+            needs_receipts: hello.grant != Grant::Spectator { delay_ms: 0 },
             awaits_snapshot: false,
             needs_answer: false,
             is_unsolicited: false,
@@ -146,7 +140,6 @@ impl Connection {
             was_denied_budget: false,
             is_throttled: false,
             loss_report_count: 0,
-            takeover_report_count: 0,
             last_sent_us: 0,
             next_answer_us: 0,
             deferral_end_us: 0,
@@ -162,7 +155,6 @@ impl Connection {
                 cookie_serial: cookie.serial,
                 is_confirmed: false,
                 transfer_budget_full_us: 0,
-                takeover_sequence: 0,
                 proven_length: 0,
                 playback_start: None,
             }),
@@ -383,8 +375,6 @@ impl Connection {
         let (sequence, message) = self.channel.open(datagram)?;
         let mut upstream = Upstream::decode(message)?;
         upstream.restore_link_state(self.link_state);
-        // While a replica lags, a leave may become stable only by its own session's acknowledgement.
-        upstream.wants_entries |= upstream.is_leaving;
         if sequence.saturating_sub(previous_sequence) > 1 {
             self.loss_report_count = LOSS_REPORT_COUNT;
         }
@@ -454,7 +444,7 @@ impl Connection {
     pub fn send(&mut self, now_us: u64, offer: &mut Offer, host: &mut impl Host) -> Option<u64> {
         let Offer { ref mut status, replica, visible_length, schedule, ref mut cached_receipt } = *offer;
         let log = replica.get_log();
-        let overhead_bytes = DOWNSTREAM_OVERHEAD_BYTES + if self.accepts_receipts { RECEIPT_OVERHEAD_BYTES } else { 0 };
+        let overhead_bytes = DOWNSTREAM_OVERHEAD_BYTES + if self.needs_receipts { RECEIPT_OVERHEAD_BYTES } else { 0 };
         let credit_bytes = self.path.get_credit_bytes().saturating_sub(overhead_bytes);
         let select_entries = |status: &Downstream| {
             self.window.select(now_us, log, visible_length, status.get_stream_capacity().min(credit_bytes))
@@ -516,13 +506,12 @@ impl Connection {
                 stream: &[],
             }),
         };
-        status.receipt_tag = selection.filter(|_| self.accepts_receipts).and_then(|span| {
+        status.receipt_tag = selection.filter(|_| self.needs_receipts).and_then(|span| {
             if cached_receipt.is_none_or(|(length, _)| length != span.end) {
                 *cached_receipt = Some((span.end, host.sign_receipt(span.end, log.get_hash(span.end)?, status.epoch)));
             }
             cached_receipt.map(|(_, tag)| tag)
         });
-        status.takeover_sequence = self.take_takeover_sequence(status.role, selection.map(|span| span.end), replica);
         status.timing = schedule.filter(|_| self.is_timing_due(now_us)).map(|schedule| Timing {
             echoed_sequence: self.channel.get_highest_received_sequence() as u16,
             schedule_id: schedule.id,
@@ -545,28 +534,6 @@ impl Connection {
         }
         let has_more = selection.is_some() && self.has_work(visible_length);
         retry_us.or(has_more.then_some(now_us + CATCH_UP_INTERVAL_US))
-    }
-
-    /// Returns [`Downstream::takeover_sequence`] for the next message, with which a player renews its witness lease.
-    #[inline]
-    fn take_takeover_sequence(&mut self, role: ReplicaRole, span_end: Option<u32>, replica: &Replica) -> Option<u16> {
-        if role == ReplicaRole::Leaderless && !self.is_spectator() {
-            self.cold.takeover_sequence = self.channel.get_highest_received_sequence() as u16;
-            self.takeover_report_count = MAX_TAKEOVER_REPORT_COUNT;
-        } else if role == ReplicaRole::Follower {
-            // The sequence may wrap before this replica leads.
-            self.takeover_report_count = 0;
-        }
-        // A player with one of this leader's entries has all that its predecessors released.
-        let is_own_entry = |length| replica.get_log().get_ballot(length) == replica.get_ballot();
-        let is_due =
-            self.takeover_report_count > 0 && replica.is_current_leader() && span_end.is_some_and(is_own_entry);
-        // A player ignores the report in a span behind a gap, so it is repeated until shortly after the gap is closed.
-        if is_due && is_own_entry(self.window.get_acknowledged_length()) {
-            self.takeover_report_count = self.takeover_report_count.min(LOSS_REPORT_COUNT);
-        }
-        self.takeover_report_count -= u8::from(is_due);
-        is_due.then_some(self.cold.takeover_sequence)
     }
 
     /// Returns whether the next message needs a timing report. Without one it says that the uplink works.

@@ -29,9 +29,7 @@ use crate::Host;
 use crate::committed::CommittedLog;
 use crate::message::{ClientKind, Sender, SessionKey};
 use crate::presence::{Access, Presence};
-use crate::recovery::ReportRequest;
 use crate::sequencer::Schedule;
-use crate::stable_prefix;
 use crate::timers::{Timer, Timers};
 
 /// The longest time between two passes over a room's spectators.
@@ -42,7 +40,7 @@ const ACTIVITY_TIMEOUT_US: u64 = 2_500_000;
 const MAX_LAG_US: u64 = 700_000;
 
 /// What the room has for its clients.
-pub(crate) struct Feed<'a> {
+pub(crate) struct DeliveryView<'a> {
     pub replica: &'a Replica,
     pub committed: &'a CommittedLog,
     pub presence: &'a Presence,
@@ -53,10 +51,9 @@ pub(crate) struct Feed<'a> {
     pub serves_spectators: bool,
     pub status_version: u32,
     pub unavailable_s: u32,
-    pub report_request: Option<ReportRequest>,
 }
 
-impl Feed<'_> {
+impl DeliveryView<'_> {
     /// Returns the part of an offer that is the same for all clients.
     #[inline]
     fn build_offer(&self) -> Offer<'_> {
@@ -70,8 +67,6 @@ impl Feed<'_> {
             epoch: replica.get_committed_epoch(),
             term: replica.get_ballot().term,
             unavailable_s: self.unavailable_s,
-            is_checking_history: self.report_request.is_some_and(|request| request.is_history_check),
-            promise_age_ms: self.report_request.map_or(0, |request| request.promise_age_ms),
             ..Downstream::default()
         };
         Offer { status, replica, visible_length: 0, schedule: self.schedule, cached_receipt: None }
@@ -97,10 +92,7 @@ impl Feed<'_> {
             && !self.committed.has_ended();
         offer.status.is_seated = access == Access::Seated;
         offer.status.refusal = if let Access::Refused(refusal) = access { Some(refusal) } else { None };
-        offer.status.witness_request =
-            self.report_request.map(|request| request.epoch).filter(|_| !connection.is_spectator());
-        // A witness discards the entries beside a request, and they would displace `promise_age_ms`.
-        offer.visible_length = if is_withheld || offer.status.witness_request.is_some() { 0 } else { visible_length };
+        offer.visible_length = if is_withheld { 0 } else { visible_length };
         offer.status.replicas = None;
         if connection.needs_replica_list(version) {
             offer.status.replicas = Some(self.build_replica_list(version));
@@ -287,134 +279,107 @@ impl Delivery {
 
     /// Sends what is due, and sets the timers for paced traffic.
     #[inline]
-    pub fn deliver(&mut self, now_us: u64, feed: &Feed, timers: &mut Timers, host: &mut impl Host) {
+    pub fn deliver(&mut self, now_us: u64, view: &DeliveryView, timers: &mut Timers, host: &mut impl Host) {
         if self.players_active_until_us.is_some() {
-            timers.set(Timer::PlayerDelivery, self.deliver_to_players(now_us, feed, host));
+            timers.set(Timer::PlayerDelivery, self.deliver_to_players(now_us, view, host));
         }
         if timers.is_due(Timer::SpectatorDelivery, now_us) {
-            timers.set(Timer::SpectatorDelivery, self.deliver_to_spectators(now_us, feed, host));
+            timers.set(Timer::SpectatorDelivery, self.deliver_to_spectators(now_us, view, host));
         }
     }
 
     /// Returns when paced traffic continues.
     #[inline]
-    fn deliver_to_players(&mut self, now_us: u64, feed: &Feed, host: &mut impl Host) -> Option<u64> {
-        let deliverable_length = feed.committed.get_deliverable_length();
-        let (mut deadline_us, mut offer) = (None, feed.build_offer());
+    fn deliver_to_players(&mut self, now_us: u64, view: &DeliveryView, host: &mut impl Host) -> Option<u64> {
+        let deliverable_length = view.committed.get_deliverable_length();
+        let (mut deadline_us, mut offer) = (None, view.build_offer());
         // A new leader may be one that no player reaches.
         let mut heard_us =
-            self.takeover.get_start_us(now_us).filter(|_| feed.replica.is_leader() && !feed.committed.has_ended());
+            self.takeover.get_start_us(now_us).filter(|_| view.replica.is_leader() && !view.committed.has_ended());
         for connection in self.connections.get_players() {
             self.takeover
-                .start_stream_if_due(now_us, connection, (feed.replica, feed.committed), || deliverable_length);
+                .start_stream_if_due(now_us, connection, (view.replica, view.committed), || deliverable_length);
             // A follower's answer to a hedge carries the newest entries, so frames flow before a relay is set up.
             let is_streaming = connection.wants_entries(now_us)
-                && (feed.serves_players
+                && (view.serves_players
                     || connection.wants_relay()
                     || self.takeover.serves_clients(now_us, ClientKind::Player)
                     || connection.is_hedging(now_us, deliverable_length));
-            if feed.replica.is_leader() || connection.wants_relay() {
+            if view.replica.is_leader() || connection.wants_relay() {
                 heard_us = heard_us.max(connection.get_request_us(now_us));
             }
             let streamed_length = if is_streaming { deliverable_length } else { 0 };
             if !connection.has_work(streamed_length) {
                 continue;
             }
-            let (history, sender) = (feed.committed.get_history(), connection.get_sender());
+            let (history, sender) = (view.committed.get_history(), connection.get_sender());
             if let Some(end_us) =
-                history.and_then(|history| connection.defer_frames(now_us, feed.replica.get_log(), history))
+                history.and_then(|history| connection.defer_frames(now_us, view.replica.get_log(), history))
             {
                 deadline_us = deadline_us.into_iter().chain([end_us]).min();
                 continue;
             }
-            let Sender { seats, session_id, .. } = sender;
-            let (access, is_served) = history.map_or((Access::Pending, false), |history| {
-                match feed.presence.get_access(now_us, host.get_client_queue_delay_us(), history, sender) {
-                    // The replica that would log or relay the claim refuses it, once the holder's claim is stable.
+            let access = history.map_or(Access::Pending, |history| {
+                match view.presence.get_access(now_us, host.get_client_queue_delay_us(), history, sender) {
+                    // The replica that would log or relay the claim refuses it.
                     Access::Pending
-                        if (feed.replica.is_leader() || connection.wants_relay())
-                            && feed.committed.are_events_stable(feed.replica)
-                            && feed.presence.precedes_holder(history, sender) =>
+                        if (view.replica.is_leader() || connection.wants_relay())
+                            && view.presence.precedes_holder(history, sender) =>
                     {
-                        (Access::Refused(Refusal::Superseded), false)
+                        Access::Refused(Refusal::Superseded)
                     }
-                    Access::Refused(Refusal::RoomEnded) if feed.presence.may_lack_reports(now_us) => {
-                        (Access::Pending, false)
-                    }
-                    // A witness's acknowledgement of the entry that refuses it makes the refusal final.
-                    Access::Refused(refusal)
-                        if !stable_prefix::is_refusal_final(
-                            now_us,
-                            feed.replica,
-                            feed.committed,
-                            refusal,
-                            seats,
-                            session_id,
-                        ) =>
-                    {
-                        (Access::Pending, refusal == Refusal::Superseded || sender.is_holder(history))
-                    }
-                    access => (access, access == Access::Seated),
+                    Access::Refused(Refusal::RoomEnded) if view.presence.may_lack_reports(now_us) => Access::Pending,
+                    access => access,
                 }
             });
             if matches!(access, Access::Refused(_)) {
                 // The refusal takes the place of the entries that are due.
                 connection.request_answer();
             }
-            let visible_length = history
-                .filter(|_| is_served)
-                .map_or(0, |history| stable_prefix::get_visible_length(feed.replica, history, seats, session_id));
-            feed.address_offer(&mut offer, connection, access, visible_length.min(streamed_length));
-            offer.schedule = feed
+            let visible_length = if access == Access::Seated { streamed_length } else { 0 };
+            view.address_offer(&mut offer, connection, access, visible_length);
+            offer.schedule = view
                 .schedule
-                .filter(|schedule| connection.has_recent_timing(now_us) || !feed.is_paused(now_us, *schedule));
+                .filter(|schedule| connection.has_recent_timing(now_us) || !view.is_paused(now_us, *schedule));
             deadline_us = deadline_us.into_iter().chain(connection.send(now_us, &mut offer, host)).min();
         }
         self.players_active_until_us.take_if(|until_us| now_us >= *until_us);
-        if heard_us.is_some() && !feed.replica.is_leader() {
-            self.takeover.check_disk(now_us, ClientKind::Player, feed.replica, host);
+        if heard_us.is_some() && !view.replica.is_leader() {
+            self.takeover.check_disk(now_us, ClientKind::Player, view.replica, host);
         }
-        let silence_us = self.takeover.check_silence(now_us, (ClientKind::Player, heard_us), feed.replica, host);
+        let silence_us = self.takeover.check_silence(now_us, (ClientKind::Player, heard_us), view.replica, host);
         deadline_us.into_iter().chain(silence_us).min().filter(|_| self.players_active_until_us.is_some())
     }
 
     /// Returns when the spectators are next served, unless none wants entries.
-    fn deliver_to_spectators(&mut self, now_us: u64, feed: &Feed, host: &mut impl Host) -> Option<u64> {
-        let (mut deadline_us, mut heard_us, mut offer) = (None, None, feed.build_offer());
+    fn deliver_to_spectators(&mut self, now_us: u64, view: &DeliveryView, host: &mut impl Host) -> Option<u64> {
+        let (mut deadline_us, mut heard_us, mut offer) = (None, None, view.build_offer());
         for connection in self.connections.get_spectators() {
             let Grant::Spectator { delay_ms } = connection.get_grant() else { continue };
             let proven_length = connection.get_proven_length();
             let playback_start = Cell::new(connection.get_playback_start());
-            let get_visible_length = || {
-                spectators::get_visible_length(
-                    now_us,
-                    feed.committed,
-                    feed.replica.get_stable_length(),
-                    delay_ms,
-                    proven_length,
-                    &playback_start,
-                )
-            };
-            self.takeover.start_stream_if_due(now_us, connection, (feed.replica, feed.committed), get_visible_length);
+            let get_visible_length =
+                || spectators::get_visible_length(now_us, view.committed, delay_ms, proven_length, &playback_start);
+            self.takeover.start_stream_if_due(now_us, connection, (view.replica, view.committed), get_visible_length);
             let next_round_us = connection.wants_entries(now_us).then_some(now_us + SPECTATOR_ROUND_US);
             let is_streaming = next_round_us.is_some()
-                && (feed.serves_spectators
+                && (view.serves_spectators
                     || connection.wants_relay()
                     || self.takeover.serves_clients(now_us, ClientKind::Spectator)
                     || connection.is_hedging(now_us, get_visible_length()));
             let visible_length = if is_streaming { get_visible_length() } else { 0 };
             connection.set_playback_start(playback_start.get());
-            heard_us = heard_us.max(connection.get_request_us(now_us).filter(|_| !feed.replica.is_leader()));
+            heard_us = heard_us.max(connection.get_request_us(now_us).filter(|_| !view.replica.is_leader()));
             let mut retry_us = None;
             if connection.has_work(visible_length) {
-                feed.address_offer(&mut offer, connection, Access::Seated, visible_length);
+                view.address_offer(&mut offer, connection, Access::Seated, visible_length);
                 retry_us = connection.send(now_us, &mut offer, host);
             }
             deadline_us = [deadline_us, next_round_us, retry_us].into_iter().flatten().min();
         }
-        self.takeover.check_silence(now_us, (ClientKind::Spectator, heard_us), feed.replica, host);
+        self.takeover.check_silence(now_us, (ClientKind::Spectator, heard_us), view.replica, host);
         if heard_us.is_some() {
-            self.takeover.check_disk(now_us, ClientKind::Spectator, feed.replica, host);
+            self.takeover.check_disk(now_us, ClientKind::Spectator, view.replica, host);
         }
         deadline_us
     }

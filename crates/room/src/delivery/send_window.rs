@@ -193,10 +193,6 @@ impl SendWindow {
         }
     }
 
-    pub fn get_acknowledged_length(&self) -> u32 {
-        self.acknowledged_length
-    }
-
     /// Returns the shortest recent time from sending an entry to its acknowledgement.
     pub fn find_round_trip_us(&self) -> Option<u64> {
         Some(self.credit.get_min_round_trip_us()).filter(|round_trip_us| *round_trip_us < u32::MAX.into())

@@ -4,14 +4,13 @@
 //! which drives the timeouts here.
 
 use framelog_protocol::{ConnectionId, Grant, History, SeatSet, SnapshotDigest, SnapshotDownload, Transfer};
-use framelog_replication::Replica;
 
 use super::connection_table::ConnectionTable;
 use super::{Delivery, spectators};
 use crate::committed::CommittedLog;
 use crate::snapshot_index::SnapshotIndex;
 use crate::snapshot_memory::Reservation;
-use crate::{Host, TrafficClass, TrafficContent, stable_prefix};
+use crate::{Host, TrafficClass, TrafficContent};
 
 const MAX_CACHED_COUNT: usize = 4;
 const CACHE_TIMEOUT_US: u64 = 10_000_000;
@@ -53,7 +52,7 @@ struct Requester<'a> {
 }
 
 impl Requester<'_> {
-    /// A digest's entry follows its frame, so this also withholds what a spectator's delay or the stable prefix does.
+    /// A digest's entry follows its frame, so this also withholds what a spectator's delay does.
     fn can_use(&self, digest: SnapshotDigest) -> bool {
         self.index.is_trusted(self.history, digest, self.seats, self.visible_length)
     }
@@ -81,7 +80,7 @@ impl SnapshotCache {
         now_us: u64,
         (id, message): (ConnectionId, Transfer),
         delivery: &mut Delivery,
-        (replica, committed): (&Replica, &CommittedLog),
+        committed: &CommittedLog,
         host: &mut impl Host,
     ) {
         let connections = &mut delivery.connections;
@@ -93,19 +92,9 @@ impl SnapshotCache {
         let (class, visible_length) = match connection.get_grant() {
             Grant::Spectator { delay_ms } => (
                 TrafficClass::Spectator,
-                spectators::get_visible_length(
-                    now_us,
-                    committed,
-                    replica.get_stable_length(),
-                    delay_ms,
-                    0,
-                    &Default::default(),
-                ),
+                spectators::get_visible_length(now_us, committed, delay_ms, 0, &Default::default()),
             ),
-            _ => (
-                TrafficClass::CatchUp,
-                stable_prefix::get_visible_length(replica, history, sender.seats, sender.session_id),
-            ),
+            _ => (TrafficClass::CatchUp, committed.get_deliverable_length()),
         };
         let index = committed.get_snapshot_index().unwrap_or(&empty_index);
         let requester = Requester { seats: sender.seats, visible_length, history, index };

@@ -1,6 +1,6 @@
 //! How much of the log a spectator may see.
 //!
-//! A spectator is no witness, so it gets only the stable prefix. A token's delay holds back that many further frames.
+//! A token's delay holds back that many committed frames.
 //! After the last frame, the time since then takes the place of new frames. A frame that was confirmed late is held back
 //! for the delay from its confirmation.
 
@@ -33,22 +33,20 @@ fn count_frames(committed: &CommittedLog, length: u32) -> u32 {
 pub(super) fn get_visible_length(
     now_us: u64,
     committed: &CommittedLog,
-    stable_length: u32,
     delay_ms: u32,
     proven_length: u32,
     playback_start: &Cell<Option<PlaybackStart>>,
 ) -> u32 {
     let Some(history) = committed.get_history() else { return 0 };
     let length = committed.get_deliverable_length();
-    let released_length = stable_length.min(length);
     let get_stop_age_us =
         || committed.ages.get_age_us(Milestone::LastFrame, now_us).filter(|_| history.has_all_frames());
     let delay_us =
         if delay_ms == 0 { 0 } else { (u64::from(delay_ms) * 1000).saturating_sub(get_stop_age_us().unwrap_or(0)) };
     if delay_us == 0 {
-        return released_length;
+        return length;
     }
-    let withheld_count = history.get_settings().count_frames(delay_us).saturating_add(length - released_length + 1);
+    let withheld_count = history.get_settings().count_frames(delay_us).saturating_add(1);
     let lead_count = history.get_settings().count_frames(MAX_LEAD_US) + 1;
     let allows_lead = !(history.has_all_frames() && committed.ages.late_frames.may_have_stale_dates(now_us));
     let (mut frame_count, mut has_lead) = (history.get_frame_count().saturating_sub(withheld_count), false);
@@ -68,7 +66,5 @@ pub(super) fn get_visible_length(
         let current = PlaybackStart { frame_count: count_frames(committed, proven_length), time_us: now_us };
         playback_start.get().filter(|start| current.frame_count <= get_limit(*start)).unwrap_or(current)
     }));
-    committed
-        .find_frame_length(playback_start.get().map(get_limit).into_iter().fold(frame_count, u32::min))
-        .min(released_length)
+    committed.find_frame_length(playback_start.get().map(get_limit).into_iter().fold(frame_count, u32::min)).min(length)
 }

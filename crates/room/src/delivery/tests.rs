@@ -41,7 +41,7 @@ impl Fixture {
 
     /// Returns the message that is due to the client, if any.
     fn deliver(&mut self, now_us: u64, serves_players: bool) -> Option<Downstream<'_>> {
-        let feed = Feed {
+        let view = DeliveryView {
             replica: &self.replica,
             committed: &self.committed,
             presence: &Presence::default(),
@@ -50,10 +50,9 @@ impl Fixture {
             serves_spectators: !serves_players,
             status_version: 0,
             unavailable_s: 0,
-            report_request: None,
         };
         self.host.client_datagrams.clear();
-        self.delivery.deliver(now_us, &feed, &mut self.timers, &mut self.host);
+        self.delivery.deliver(now_us, &view, &mut self.timers, &mut self.host);
         Downstream::decode(self.channel.open(self.host.client_datagrams.get_mut(0)?.1).unwrap().1).ok()
     }
 }
@@ -117,12 +116,15 @@ fn confirmation_restores_an_evicted_connection_once_and_only_in_its_own_table() 
 }
 
 #[test]
-fn spectator_sees_the_stable_prefix_less_its_delay() {
+fn spectator_sees_the_committed_entries_less_its_delay() {
     let mut committed = start_match();
     commit_frames(&mut committed, 0, 10 * SECOND_US, SlotKind::Input);
     let lengths = [0, 1000, 60_000]
-        .map(|delay_ms| spectators::get_visible_length(0, &committed, 300, delay_ms, 0, &Default::default()));
-    assert_eq!(lengths, [300, 249, committed.get_length() - committed.get_frame_count()]);
+        .map(|delay_ms| spectators::get_visible_length(0, &committed, delay_ms, 0, &Default::default()));
+    assert_eq!(
+        lengths,
+        [committed.get_length(), committed.get_length() - 51, committed.get_length() - committed.get_frame_count()]
+    );
 }
 
 #[test]
@@ -130,34 +132,13 @@ fn snapshot_requests_of_one_connection_take_a_bounded_share_of_the_thread_budget
     let request = ChunkRequest { key: SnapshotDigest::compute(0, &[0]).get_key(), first_index: 0, mask: u64::MAX };
     for message in [Transfer::Query, Transfer::Request(request)] {
         for (request_count, expected_count) in [(100, 100), (20_000, 2599)] {
-            let Fixture { mut delivery, mut host, channel, replica, committed, .. } =
+            let Fixture { mut delivery, mut host, channel, committed, .. } =
                 Fixture::new(create_hello(Grant::Spectator { delay_ms: 0 }, 1));
             let (mut cache, id) = (SnapshotCache::default(), channel.get_connection_id());
             for now_us in (1..=request_count).map(|index| SECOND_US + index * SECOND_US / request_count) {
-                cache.handle_transfer(now_us, (id, message), &mut delivery, (&replica, &committed), &mut host);
+                cache.handle_transfer(now_us, (id, message), &mut delivery, &committed, &mut host);
             }
             assert_eq!(host.budgeted_datagram_count, expected_count, "{request_count} of {message:?}");
         }
-    }
-}
-
-#[test]
-fn a_replica_that_has_followed_a_leader_since_a_pause_reports_no_takeover_for_that_pause() {
-    use ReplicaRole::{Follower, Leader, Leaderless};
-    for (roles, is_reported) in [([Leaderless, Leaderless, Leader], true), ([Leaderless, Follower, Leader], false)] {
-        let Fixture { mut delivery, mut host, mut channel, mut replica, .. } = Fixture::new(create_hello(PLAYER, 1));
-        acknowledge_log(&mut replica, SECOND_US, &mut host);
-        let index = delivery.connections.find_index(channel.get_connection_id()).unwrap();
-        let connection = delivery.connections.get(index);
-        for role in roles {
-            let (status, visible_length) = (Downstream { role, ..Downstream::default() }, u32::from(role == Leader));
-            let mut offer = Offer { status, visible_length, schedule: None, replica: &replica, cached_receipt: None };
-            host.client_datagrams.clear();
-            connection.request_answer();
-            connection.send(SECOND_US, &mut offer, &mut host);
-        }
-        let message = Downstream::decode(channel.open(host.client_datagrams.get_mut(0).unwrap().1).unwrap().1).unwrap();
-        assert!(message.entries.is_some());
-        assert_eq!(message.takeover_sequence.is_some(), is_reported, "{roles:?}");
     }
 }

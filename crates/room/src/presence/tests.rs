@@ -77,7 +77,7 @@ fn contact_is_reported_until_the_log_shows_it_and_is_not_passed_on() {
     sender.handle_contact(FRAME_US, 0);
     assert!(sender.timers.is_due(Timer::ContactReport, FRAME_US));
     assert_eq!(sender.send_reports(FRAME_US), Some(FRAME_US + REPORT_INTERVAL_US));
-    let Ok(RoomMessage::Contact(report)) = RoomMessage::decode(&sender.host.room_messages[0]) else {
+    let Ok(Some(RoomMessage::Contact(report))) = RoomMessage::decode(&sender.host.room_messages[0]) else {
         panic!("no report")
     };
     receiver.presence.handle_report(FRAME_US, report, &receiver.committed);
@@ -143,7 +143,7 @@ fn stopped_clock_does_not_extend_the_window_of_a_brief_return() {
     commit_frames(&mut sender.committed, FRAME_US, stop_us, SlotKind::Absent);
     commit_frames(&mut receiver.committed, FRAME_US + stop_us, stop_us, SlotKind::Absent);
     sender.send_reports(FRAME_US);
-    let Ok(RoomMessage::Contact(report)) = RoomMessage::decode(&sender.host.room_messages[0]) else {
+    let Ok(Some(RoomMessage::Contact(report))) = RoomMessage::decode(&sender.host.room_messages[0]) else {
         panic!("no report")
     };
     receiver.presence.handle_report(FRAME_US + stop_us, report, &receiver.committed);
@@ -158,7 +158,7 @@ fn contact_with_a_lagging_replica_has_the_whole_window() {
     commit_frames(&mut receiver.committed, FRAME_US + lag_us, lag_us, SlotKind::Absent);
     sender.handle_contact(FRAME_US + lag_us, 0);
     sender.send_reports(FRAME_US + lag_us);
-    let Ok(RoomMessage::Contact(report)) = RoomMessage::decode(&sender.host.room_messages[0]) else {
+    let Ok(Some(RoomMessage::Contact(report))) = RoomMessage::decode(&sender.host.room_messages[0]) else {
         panic!("no report")
     };
     receiver.presence.handle_report(FRAME_US + lag_us, report, &receiver.committed);

@@ -1,25 +1,19 @@
 //! Keeps a session from taking the seats of one that started later.
 
-use framelog_protocol::{History, MAX_CLAIM_COUNT, Member, MemberId, SeatSet, SessionId, Upstream};
+use framelog_protocol::{History, MAX_CLAIM_COUNT, Member, SeatSet, SessionId, Upstream};
 
 use super::Room;
+use super::players::PlayerMessage;
 use crate::message::{RoomMessage, Sender, SessionKey, SessionReport, SessionRole};
 use crate::presence::ClaimVerdict;
 use crate::role::Role;
 use crate::{Host, StageSet};
 
 impl Room {
-    /// Returns whether a message of `sender`, which does not hold its seats, may be logged or relayed. It is direct, or from
-    /// the follower `relay_id`.
+    /// Returns whether `message`, whose sender does not hold its seats, may be logged or relayed.
     #[cold]
-    pub(super) fn admit_claim(
-        &mut self,
-        now_us: u64,
-        sender: Sender,
-        upstream: &Upstream,
-        relay_id: Option<MemberId>,
-        host: &mut impl Host,
-    ) -> bool {
+    pub(super) fn admit_claim(&mut self, now_us: u64, message: PlayerMessage, host: &mut impl Host) -> bool {
+        let PlayerMessage { sender, upstream, relay_id } = message;
         let is_holder_heard =
             (self.role.is_leader() || upstream.wants_relay).then(|| self.is_holder_heard(now_us, sender.seats));
         let Some(history) = self.role.get_tail().or(self.committed.get_history()) else { return true };

@@ -2,13 +2,13 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{ConnectionId, DecodeError, Hello, Member, MemberId, Transfer, Upstream};
+use framelog_protocol::{ConnectionId, DecodeError, Hello, Member, Transfer};
 
 use super::Room;
-use crate::ages::{AGE_REPORT_INTERVAL_US, LateFrame, Milestone, RECORD_AGE_NOTE_INDEX};
+use crate::ages::{AGE_REPORT_INTERVAL_US, LateFrame, Milestone};
+use crate::local_state::LocalRoomState;
 use crate::message::{ContactReport, RoomMessage, Sender, SessionRole};
 use crate::presence::{Access, forward_report, is_recent_contact};
-use crate::recovery::{ReportRequest, is_witness};
 use crate::role::Role;
 use crate::timers::Timer;
 use crate::{Host, StageSet};
@@ -23,7 +23,7 @@ impl Room {
         id_prefix: u32,
         host: &mut impl Host,
     ) {
-        if !self.admit_hello(now_us, source, hello, host) {
+        if !self.admit_hello(source, hello, host) {
             return;
         }
         if !self.replica.has_client_contact() {
@@ -35,8 +35,8 @@ impl Room {
         if self.find_reported_milestone().is_some() {
             self.timers.set_earlier(Timer::AgeReport, now_us + AGE_REPORT_INTERVAL_US);
         }
-        let claim_count =
-            self.get_newest_history().map_or(0, |history| history.get_claim_count(hello.grant.get_seats()));
+        let newest_history = self.role.get_tail().or(self.committed.get_history());
+        let claim_count = newest_history.map_or(0, |history| history.get_claim_count(hello.grant.get_seats()));
         let welcome_nonce = self.delivery.handle_hello(now_us, source, hello, id_prefix, claim_count, host);
         let is_known = self.presence.get_sessions().contains_session(hello.into());
         self.presence.handle_hello(
@@ -61,13 +61,14 @@ impl Room {
         host: &mut impl Host,
     ) -> Result<(), DecodeError> {
         let is_from_leader = self.replica.get_leader().is_some_and(|leader| leader.id == peer.id);
-        match (RoomMessage::decode(bytes)?, &mut self.role) {
+        let Some(message) = RoomMessage::decode(bytes)? else { return Ok(()) };
+        match (message, &mut self.role) {
             (RoomMessage::Progress(report), Role::Follower(estimator)) if is_from_leader => {
                 let sent_us = now_us.saturating_sub(host.get_round_trip_us(peer.id) / 2);
                 self.schedule = Some(estimator.handle_report(sent_us, report));
                 self.cold.agreed_frames.handle_report(report.agreed_frame_count, &mut self.replica, host);
             }
-            (RoomMessage::Differences(summary), _) if is_from_leader => summary.store_notes(&mut self.replica, host),
+            (RoomMessage::Differences(summary), _) if is_from_leader => summary.store(&mut self.replica, host),
             (RoomMessage::OpenReports(reports), _) if is_from_leader => {
                 reports.store_new_reports(&mut self.replica, host, |_, _, _| {})
             }
@@ -97,28 +98,11 @@ impl Room {
                 self.cold.final_delivery.extend_spectator_deadline(age_ms)
             }
             (RoomMessage::Relay { sender, upstream }, _) => {
-                self.handle_relayed_message(now_us, sender, &upstream, peer.id, host)
+                self.handle_relayed_message(now_us, sender, &upstream, peer, host)
             }
-            (RoomMessage::CheckDuration { duration_ms }, _) => {
-                self.cold.recovery.check_notices.handle_duration(peer.id, duration_ms)
+            (RoomMessage::ProvenPrefix(prefix), _) => {
+                self.update_replica(now_us, host, |replica, host| replica.require_prefix(now_us, prefix, host))
             }
-            (RoomMessage::HistoryCheck { epoch }, _) => {
-                self.cold.recovery.check_notices.handle_notice(now_us, peer, epoch, &mut self.replica, host);
-                self.cold.recovery.forward_objections(now_us, &self.replica, host);
-                self.forward_missing_prefix(Some(peer), host);
-            }
-            (RoomMessage::WitnessRequest { epoch, promise_age_ms }, _) if self.leadership.is_leaderless() => {
-                let request = ReportRequest { epoch, is_history_check: false, promise_age_ms };
-                self.cold.recovery.check_notices.handle_request(now_us, peer, request);
-                self.forward_missing_prefix(Some(peer), host);
-                let promise_us = now_us.saturating_sub(u64::from(promise_age_ms) * 1000);
-                if self.committed.voter_lease.is_valid(promise_us, &self.replica, &self.committed, host) {
-                    RoomMessage::VoterLease { epoch }.send(peer, host);
-                }
-            }
-            (RoomMessage::WitnessRequest { .. }, _) => {}
-            (RoomMessage::VoterLease { epoch }, _) => self.cold.recovery.peer_lease_epoch = epoch,
-            (RoomMessage::ProvenPrefix(prefix), _) => self.require_prefix(now_us, prefix, host),
             (RoomMessage::TakeoverRequest(kind), _) => {
                 self.delivery.handle_takeover_request(now_us, kind, &mut self.timers)
             }
@@ -149,17 +133,17 @@ impl Room {
 
     /// Returns the age in a room message from [`Self::send_record_age`], which may precede the room's replica.
     pub fn decode_record_age(bytes: &[u8]) -> Option<u32> {
-        if let Ok(RoomMessage::RecordAge { age_s }) = RoomMessage::decode(bytes) { Some(age_s) } else { None }
+        if let Ok(Some(RoomMessage::RecordAge { age_s })) = RoomMessage::decode(bytes) { Some(age_s) } else { None }
     }
 
     /// Keeps another replica's report across a restart.
     pub fn store_reported_record_age(&mut self, age_s: u32, host: &mut impl Host) {
-        self.replica.set_note(RECORD_AGE_NOTE_INDEX, age_s.max(self.get_reported_record_age_s()), host);
+        LocalRoomState::update(&mut self.replica, host, |state| state.record_age_s = state.record_age_s.max(age_s));
     }
 
     /// Returns the highest age that [`Self::store_reported_record_age`] was given, or 0.
     pub fn get_reported_record_age_s(&self) -> u32 {
-        self.replica.get_note(RECORD_AGE_NOTE_INDEX)
+        LocalRoomState::load(&self.replica).record_age_s
     }
 
     /// Returns whether this replica hears no other, and so may not know of their clients.
@@ -195,8 +179,6 @@ impl Room {
         // `peer` may reach both replicas, so that the player's replica can follow it and relay.
         match leader.relayed_players.handle_cut_off_report(now_us, report.seats) {
             true if is_stopped && self.replica.can_propose() => self.start_transfer(now_us, peer.id, host),
-            // A move is about to remove that replica, and a new leader would start the move's timeout again.
-            true if self.replica.get_awaited_receipt().is_some() => {}
             true => _ = self.plan_transfer(now_us, peer.id),
             false => {}
         }
@@ -215,63 +197,7 @@ impl Room {
         if sender.seats.is_empty()
             || self.presence.get_access(now_us, host.get_client_queue_delay_us(), history, sender) == Access::Seated
         {
-            let log = (&self.replica, &self.committed);
-            self.cold.snapshots.handle_transfer(now_us, (id, message), &mut self.delivery, log, host);
-        }
-    }
-
-    fn handle_relayed_message(
-        &mut self,
-        now_us: u64,
-        sender: Sender,
-        upstream: &Upstream,
-        relay_id: MemberId,
-        host: &mut impl Host,
-    ) {
-        if !self.replica.is_leader() {
-            self.handle_witness_report(now_us, sender, upstream, host);
-            // This replica may be about to take over from the relay.
-            return self.buffer_inputs(now_us, sender, upstream);
-        }
-        if !self.is_stale_claim(sender) {
-            self.handle_player_message(now_us, sender, upstream, Some(relay_id), host);
-        }
-        if let Role::Leader(leader) = &mut self.role
-            && !self.release.is_awaiting_absent_players(now_us, &self.replica)
-            && let Some(target_id) =
-                leader.relayed_players.take_majority_relay(now_us, self.inputs.iter_present(now_us))
-        {
-            tracing::debug!(?target_id, "transferring leadership to the replica that most players reach");
-            _ = self.replica.transfer_leadership(now_us, Some(target_id), host);
-        }
-    }
-
-    /// Starts a later epoch than the one that `sender` has reported to a failed recovery, and returns whether it did.
-    #[cold]
-    pub(super) fn exceed_epoch(&mut self, now_us: u64, sender: Sender, epoch: u64, host: &mut impl Host) -> bool {
-        let has_new_epoch = is_witness(sender, &self.replica, &self.committed)
-            && self.cold.epoch_budget.allows_change(now_us, sender)
-            && self.replica.exceed_epoch(now_us, epoch, host);
-        if has_new_epoch {
-            self.cold.epoch_budget.record_change(now_us, sender);
-            // The log is unchanged, and a false epoch must neither restart a timeout nor discard checksums.
-            if let Role::Leader(leader) = &mut self.role {
-                self.cold.carried_waits = Some((self.replica.get_ballot(), leader.sequencer.take_waits()));
-            }
-            self.follow_log(now_us, host);
-            self.due_stages.insert(StageSet::ALL_WORK);
-        }
-        has_new_epoch
-    }
-
-    /// Gives the sequencer the waits that [`Self::exceed_epoch`] has kept, once this replica leads that ballot.
-    #[cold]
-    pub(super) fn restore_carried_waits(&mut self) {
-        if let Role::Leader(leader) = &mut self.role
-            && let Some((ballot, waits)) = self.cold.carried_waits.take()
-            && ballot == self.replica.get_ballot()
-        {
-            leader.sequencer.restore_waits(waits);
+            self.cold.snapshots.handle_transfer(now_us, (id, message), &mut self.delivery, &self.committed, host);
         }
     }
 }

@@ -6,7 +6,6 @@ use framelog_replication::Replica;
 use super::Room;
 use crate::ages::Milestone;
 use crate::role::Role;
-use crate::stable_prefix::{has_unclaimed_seat, is_report_optional};
 use crate::timers::Timer;
 
 impl Room {
@@ -30,48 +29,9 @@ impl Room {
         self.status_version
     }
 
-    /// Returns the state for the room API: like [`Self::get_history`], but ended only once the end is stable.
-    pub fn get_reportable_history(&self) -> Option<&History> {
-        self.committed.get_reportable_history()
-    }
-
-    /// Returns whether this replica leads, and [`Self::get_reportable_history`] lacks nothing that a predecessor reported
-    /// and has nothing that a recovery can discard, except for the frames beyond [`Self::get_stable_frame_count`].
-    pub fn is_current(&self) -> bool {
-        self.replica.is_current_leader()
-            && self.committed.get_result_deadline_us().is_none()
-            && self.committed.are_events_stable(&self.replica)
-    }
-
-    /// Returns the state of the stable prefix if [`Self::is_current`] has been false for a while only because no player
-    /// acknowledges newer events. That state is then current.
-    pub fn get_overdue_history(&self, now_us: u64) -> Option<&History> {
-        self.committed.get_overdue_history(now_us, &self.replica)
-    }
-
-    pub fn get_stable_frame_count(&self) -> u32 {
-        let unstable_frames = self.iter_unstable_entries().filter(|entry| matches!(entry, Entry::Frame(_)));
-        self.committed.get_frame_count() - unstable_frames.count() as u32
-    }
-
-    /// Returns whether [`Self::get_stable_frame_count`] lacks a frame that an earlier leader may have known to be stable.
-    pub fn may_lack_reported_frames(&self) -> bool {
-        let (log, length) = (self.replica.get_log(), self.committed.get_length());
-        let stable_length = self.replica.get_stable_length().min(length);
-        let offset = log.get_payloads(stable_length, length).position(Entry::is_frame);
-        offset.is_some_and(|offset| log.get_ballot(stable_length + offset as u32 + 1) != self.replica.get_ballot())
-    }
-
-    /// Iterates over the entries of [`Self::get_history`] that are not stable.
-    pub(super) fn iter_unstable_entries(&self) -> impl Iterator<Item = Entry<'_>> {
-        let length = self.committed.get_length();
-        let payloads = self.replica.get_log().get_payloads(self.replica.get_stable_length().min(length), length);
-        payloads.filter_map(|payload| Entry::decode(payload).ok())
-    }
-
-    /// Returns when the end of the match was committed here, once it is stable. Until then the room counts as live.
+    /// Returns when the end of the match was committed here.
     pub fn get_ended_us(&self) -> Option<u64> {
-        self.committed.get_ended_us().filter(|_| self.committed.get_result_deadline_us().is_none())
+        self.committed.get_ended_us()
     }
 
     /// Returns whether this replica has no leader, and no end in its log, committed or not.
@@ -97,24 +57,9 @@ impl Room {
         self.delivery.get_connection_count()
     }
 
-    /// Returns whether this leader hears a player who could testify for every open seat, so that one voter can outlast the
-    /// disks of both others.
-    pub fn can_recover_from_lone_log(&self, now_us: u64) -> bool {
-        let Some(history) = self.committed.get_history().filter(|history| !history.has_ended()) else { return false };
-        let has_witness = |&seats: &SeatSet| {
-            is_report_optional(history, seats) || self.inputs.iter_present(now_us).any(|present| present == seats)
-        };
-        !has_unclaimed_seat(history) && history.get_creation().seat_groups.iter().all(has_witness)
-    }
-
     /// Returns the seats whose players this replica has heard on a connection since `since_us`.
     pub fn get_heard_seats(&self, since_us: u64) -> SeatSet {
         self.delivery.get_heard_seats(since_us)
-    }
-
-    /// Returns whether the timeout for the players' acknowledgement is running. A new leader would start it again.
-    pub fn is_awaiting_absent_players(&self, now_us: u64) -> bool {
-        self.release.is_awaiting_absent_players(now_us, &self.replica)
     }
 
     /// Returns whether this leader is so new that players may still reach it only through its predecessor.

@@ -1,18 +1,18 @@
-//! The rare work of a room: the node's commands, changes of the role, recoveries, the end and reports.
+//! The rare work of a room: the node's commands, changes of the role, the end and reports.
 
-use framelog_protocol::{EndReason, History, INTERNAL_ENTRY_TAG, MemberId, Phase};
+use framelog_protocol::{EndReason, MemberId, Phase};
 use framelog_replication::EntryRun;
 
 use super::Room;
 use crate::ages::{AGE_REPORT_INTERVAL_US, LateFrame, MIN_LATENESS_US, Milestone};
 use crate::checksum_handover::discard_old_reports;
 use crate::committed::LogChanges;
-use crate::end_confirmation::{has_committed_end, propose_confirmation};
 use crate::progress::{assume_schedule, send_progress_report};
+use crate::receipts::forward_missing_prefix;
 use crate::role::{Ended, Leader, Role};
 use crate::sequencer::{MAX_UNCOMMITTED_US, Sequencer};
 use crate::timers::Timer;
-use crate::{Host, Stage, StageSet};
+use crate::{Host, StageSet};
 
 /// The frames that players have queued in a pause are confirmed within this time.
 const MAX_BURST_DURATION_US: u64 = 2_000_000;
@@ -53,18 +53,6 @@ impl Room {
         is_ready && leader.plan_transfer(now_us, target_id)
     }
 
-    /// Has a leader without frames append an empty entry, if all others are stable. The timeout for absent players then
-    /// runs before a move needs their acknowledgement. See `journal/rooms-lobby-repair-takes-40-s.md`.
-    pub fn request_acknowledgement(&mut self, host: &mut impl Host) {
-        let has_no_frames = |history: &History| history.get_phase() != Phase::Running || history.has_all_frames();
-        if self.committed.get_history().is_some_and(has_no_frames)
-            && self.replica.get_stable_length() == self.replica.get_log().get_length()
-            && self.replica.propose(&[INTERNAL_ENTRY_TAG], host).is_ok()
-        {
-            self.due_stages.insert(StageSet::ALL_WORK);
-        }
-    }
-
     /// Sets whether the room has ended and the nodes of all other replicas have drained. This one then judges windows alone.
     pub fn set_last_replica(&mut self, is_last_replica: bool) {
         self.presence.set_last_replica(is_last_replica);
@@ -97,8 +85,6 @@ impl Room {
         self.committed.discount_stall(now_us, stall_us);
         self.leadership.discount_stall(now_us, stall_us);
         self.presence.discount_stall(stall_us, &self.committed);
-        self.release.discount_stall(stall_us);
-        self.cold.recovery.discount_stall(stall_us);
         if let Role::Leader(leader) = &mut self.role {
             leader.sequencer.discount_stall(now_us, stall_us);
             // A jump of the clock looks like a stall, and has moved the schedule.
@@ -110,9 +96,6 @@ impl Room {
     #[cold]
     pub(super) fn handle_changes(&mut self, now_us: u64, changes: LogChanges, host: &mut impl Host) {
         self.due_stages.insert(StageSet::ALL_WORK);
-        // `advance_transition` starts these again if they still apply.
-        self.timers.set(Timer::Recovery, None);
-        self.timers.set(Timer::Result, None);
         let is_first_history = self.committed.ages.get_age_us(Milestone::Creation, now_us).is_none();
         self.committed.start_ages(now_us, changes, &self.replica);
         if is_first_history {
@@ -136,11 +119,10 @@ impl Room {
                 self.relay.start_hold_down(now_us, leader_id);
             }
             self.leadership.update(now_us, &self.replica, host);
-            self.forward_missing_prefix(self.replica.get_leader(), host);
+            forward_missing_prefix(&self.replica, host);
             self.delivery.take_over_clients(now_us, &mut self.timers);
             if self.replica.is_leader() {
                 self.delivery.notify_players(now_us);
-                self.release.handle_takeover();
             }
             if previous.is_some_and(|previous| previous.is_following()) {
                 // While there was another leader, that one recorded who was heard.
@@ -160,9 +142,10 @@ impl Room {
                 self.timers.set(Timer::ContactReport, Some(now_us));
             }
         }
-        if changes.has_result || changes.has_closure {
-            // A recovery then needs no report from the witnesses that have left at the end or at the closure of their seats.
-            self.replica.write_stable_length(host);
+        if changes.has_closure {
+            // No further entry may come that would take this commit to the followers and to the WAL.
+            self.replica.announce_commit_length();
+            self.replica.write_commit_length(host);
         }
         if self.committed.get_corruption().is_some() {
             self.role = Role::default();
@@ -197,38 +180,12 @@ impl Room {
         Role::Leader(Leader::new(now_us, sequencer))
     }
 
-    /// Advances a recovery, the confirmation of the end, and the wait for the result.
+    /// Takes in what the other members have answered to a replica without a leader.
     #[cold]
-    pub(super) fn advance_transition(&mut self, now_us: u64, host: &mut impl Host) {
-        if self.leadership.is_leaderless() {
-            // A log with the end recovers without a witness, so nobody would show that its room still exists.
-            let has_ended = self.committed.has_ended() || has_committed_end(&self.replica, self.committed.get_length());
-            self.replica.set_may_have_witnesses(!has_ended && self.delivery.get_connection_count() > 0);
-        }
-        // The replica's own promise, once durable, may be the last one that a history check needs.
-        self.replica.advance(now_us, host);
-        self.follow_log(now_us, host);
-        if self.leadership.is_leaderless() {
-            // A restarted peer is known only from its answer.
-            self.presence.update_peer_contact(now_us, &self.replica, host);
-            let deadline_us = self.cold.recovery.advance(now_us, &mut self.replica, &self.committed, host);
-            self.timers.set(Timer::Recovery, deadline_us);
-            self.follow_log(now_us, host);
-        }
-        if self.committed.has_withheld_end(&self.replica) {
-            propose_confirmation(&mut self.replica, self.committed.get_length(), host);
-        }
-        self.release.advance(now_us, &mut self.replica, host);
-        if let Some(history) = self.committed.get_history() {
-            self.release.release_abandoned_room(history, &mut self.replica);
-        }
-        // The wait for a result includes that for the end's confirmation.
-        let pending_deadline_us = self.committed.has_withheld_end(&self.replica).then_some(u64::MAX);
-        let result_deadline_us = self.committed.get_result_deadline_us().or(pending_deadline_us);
-        self.timers
-            .set(Timer::Result, self.release.advance_result(now_us, result_deadline_us, &mut self.replica, host));
-        // A session may be waiting for the stable prefix.
-        self.due_stages.insert(Stage::Deliver);
+    pub(super) fn advance_without_leader(&mut self, now_us: u64, host: &mut impl Host) {
+        // A restarted peer is known only from its answer.
+        self.presence.update_peer_contact(now_us, &self.replica, host);
+        self.cold.receipts.count_lost_room(&self.replica, host);
     }
 
     #[cold]

@@ -15,7 +15,6 @@ mod schedule;
 mod tail;
 #[cfg(test)]
 mod tests;
-mod waits;
 
 use framelog_protocol::{
     ChecksumBatch, End, EndReason, Entry, FINAL_CHECKSUM_TIMEOUT_US, Feature, History, Outcome, Phase, SeatSet,
@@ -29,7 +28,6 @@ pub(crate) use self::inputs::{Inputs, get_presence_timeout_us};
 pub(crate) use self::schedule::Schedule;
 pub use self::schedule::TICK_PHASE_COUNT;
 use self::tail::Tail;
-pub(crate) use self::waits::Waits;
 use crate::Host;
 use crate::clock_drift::AbsenceDrift;
 use crate::message::Sender;

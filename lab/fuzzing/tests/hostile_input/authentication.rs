@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use framelog_client::{SessionError, SessionState};
 use framelog_cluster::ApiRequest;
 use framelog_fuzzing::*;
-use framelog_protocol::{Grant, KeyRing, PacketKind, PeerHeader, Refusal, SeatSet, Token, Upstream, Witness};
+use framelog_protocol::{Grant, KeyRing, PacketKind, PeerHeader, Receipt, Refusal, SeatSet, Token, Upstream};
 
 use crate::send_each_tick;
 
@@ -297,7 +297,7 @@ fn no_key_and_nonce_pair_repeats_across_failover_restart_and_an_old_disk() {
     assert!(replies.len() >= 12 && peer_nonces.len() > 5_000 && client_nonces.len() > 2_000);
 }
 
-/// Leaves two restarted nodes, which need the players' testimony. Returns the index of the node that stays down.
+/// Leaves two restarted nodes, which have no proof that their disks are complete. Returns the index of the node that stays down.
 fn lose_majority(cluster: &mut TestCluster) -> usize {
     cluster.nodes[2] = None;
     (0..2).for_each(|index| cluster.start_node(index).unwrap());
@@ -305,7 +305,7 @@ fn lose_majority(cluster: &mut TestCluster) -> usize {
 }
 
 #[test]
-fn a_lying_witness_cannot_prevent_recovery_by_all_replicas() {
+fn a_lying_player_can_neither_start_nor_prevent_a_recovery() {
     let mut cluster = TestCluster::start();
     let (address, token) = (get_client_address(10), cluster.tokens[HOSTILE_SEAT].clone());
     let path = (address, cluster.find_leader().unwrap());
@@ -317,53 +317,43 @@ fn a_lying_witness_cannot_prevent_recovery_by_all_replicas() {
     cluster.run_for_us(500_000);
     let absent_index = lose_majority(&mut cluster);
     let mut clients = [0, 1].map(|node_index| cluster.connect_client(address, node_index, &token, 1));
-    let mut testimony_count = 0;
-    for node_index in [0, 1].repeat(200) {
-        let room_id = cluster.room_id;
-        let request =
-            cluster.get_node(node_index).get_room(room_id).and_then(|room| room.get_replica().get_witness_request());
-        let witness = request.map(|nonce| Witness { nonce, length: history.get_length(), hash: history.get_hash() });
-        testimony_count += usize::from(witness.is_some());
-        let lie =
-            Upstream { epoch: u64::MAX, acknowledged_length: history.get_length(), witness, ..Upstream::default() };
+    for (index, node_index) in [0, 1].repeat(200).into_iter().enumerate() {
+        // The first reports confirm the log, and the later ones claim a longer one.
+        let length = history.get_length() + if index < 200 { 0 } else { 1000 };
+        let mut lie = Upstream { acknowledged_length: length, ..Upstream::default() };
+        lie.set_unrequested_receipt(Receipt { length, hash: history.get_hash(), tag: index as u32, epoch: u64::MAX });
         send_each_tick(&mut cluster, (address, node_index), &mut clients[node_index], 1, |_| encode_upstream(&lie));
     }
-    assert!(testimony_count > 0 && cluster.find_leader().is_none());
+    assert!(cluster.find_leader().is_none());
     cluster.start_node(absent_index).unwrap();
     let frame_count = cluster.players[0].confirmed_frame_count;
-    // The liar counts as an absent player, for whom the recovery waits 21 s.
-    cluster.run_for_us(24_000_000);
+    cluster.run_for_us(3_000_000);
     assert!(cluster.players[0].confirmed_frame_count > frame_count + 60);
 }
 
-/// A recovery by witnesses keeps only what players have, so a spectator must not get ahead of them.
 #[test]
-fn only_an_acknowledgement_of_this_log_releases_frames_to_spectators() {
+fn false_acknowledgements_withhold_no_frame_from_spectators() {
     let mut cluster = TestCluster::start();
     let (player_token, spectator_token) = (cluster.tokens[0].clone(), cluster.create_spectator_token());
     let leader_index = cluster.find_leader().unwrap();
     let (player_path, spectator_path) =
         ((get_client_address(10), leader_index), (get_client_address(11), (leader_index + 1) % 3));
-    // Entries need no acknowledgement while a seat is unclaimed, or if all three replicas hold them.
     cluster.players.push(Player::new(&cluster.tokens[HOSTILE_SEAT], HOSTILE_SEAT as u8, cluster.now_us));
     cluster.run_for_us(100_000);
     cluster.players.clear();
     cluster.nodes[(leader_index + 2) % 3] = None;
     let mut player = cluster.connect_client(player_path.0, player_path.1, &player_token, 1);
     let mut spectator = cluster.connect_client(spectator_path.0, spectator_path.1, &spectator_token, 1);
-    let mut count_visible_entries = |epoch, acknowledged_length| {
-        let message = Upstream { wants_entries: true, epoch, acknowledged_length, ..Upstream::default() };
+    for acknowledged_length in [0, u32::MAX] {
+        let message = Upstream { wants_entries: true, acknowledged_length, ..Upstream::default() };
         send_each_tick(&mut cluster, player_path, &mut player, 60, |_| encode_upstream(&message));
+        let room_id = cluster.room_id;
+        let commit_length = cluster.get_node(leader_index).get_room(room_id).unwrap().get_replica().get_commit_length();
         send_each_tick(&mut cluster, spectator_path, &mut spectator, 30, |client| {
             encode_upstream(&client.build_request())
         });
-        spectator.history.as_ref().unwrap().get_length()
-    };
-    let initial_length = count_visible_entries(0, 0);
-    // The leader would move past an epoch that is only slightly ahead, after which the acknowledgement is of its log.
-    assert_eq!(count_visible_entries(1 << 62, initial_length + 20), initial_length);
-    assert_eq!(count_visible_entries(0, u32::MAX), initial_length);
-    assert_eq!(count_visible_entries(0, initial_length + 20), initial_length + 20);
+        assert!(spectator.history.as_ref().unwrap().get_length() >= commit_length, "{acknowledged_length}");
+    }
 }
 
 #[test]

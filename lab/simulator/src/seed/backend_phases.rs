@@ -24,7 +24,6 @@ impl Simulation {
             self.exchange_backend_messages()?;
             self.update_unaware_servers();
             if self.now_us >= end_us || self.now_us < step_end_us {
-                self.record_seat_waits();
                 return Ok(());
             }
         }

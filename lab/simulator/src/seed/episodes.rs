@@ -9,7 +9,6 @@ use super::random::DrawExt;
 use super::stalls::Phases;
 use crate::simulation::Simulation;
 
-const SEAT_WAIT_TIMEOUT_US: u64 = 21_000_000;
 const POLL_INTERVAL_US: u64 = 10_000;
 /// A death this long after a server became sick must be an ordinary failover (P24).
 const REPAIR_TIMEOUT_US: u64 = 30_000_000;
@@ -165,16 +164,6 @@ impl Simulation {
         Err(format!("{problem} within {} s from {:.3}", timeout_us / 1_000_000, start_us as f64 / 1e6))
     }
 
-    /// A room cannot move while its recovery waits for absent players, so a drain's timeout starts afterwards.
-    fn wait_for_drain(&mut self, problem: &str, is_drained: impl Fn(&mut Self) -> bool) -> Result<(), String> {
-        if self.has_seat_wait() {
-            self.wait_until(SEAT_WAIT_TIMEOUT_US, "a wait for absent players does not end", |simulation| {
-                !simulation.has_seat_wait() || is_drained(simulation)
-            })?;
-        }
-        self.wait_until(DRAIN_TIMEOUT_US, problem, is_drained)
-    }
-
     fn wait_for_readiness(&mut self, servers: &[usize]) -> Result<(), String> {
         servers.iter().try_for_each(|&server| {
             let problem = format!("server {server} is not ready");
@@ -308,7 +297,7 @@ impl Simulation {
             self.run_checked(self.now_us + POLL_INTERVAL_US + random.draw_below(MAX_BLOCKED_DRAIN_US))?;
             self.backend.iter_mut().for_each(Backend::release_capacity);
         }
-        self.wait_for_drain("the drains do not complete", |simulation| {
+        self.wait_until(DRAIN_TIMEOUT_US, "the drains do not complete", |simulation| {
             servers.iter().all(|server| simulation.servers[*server].threads.is_empty())
         })
     }
@@ -327,7 +316,7 @@ impl Simulation {
         for &server in servers.iter().take(MAX_DEPLOYED_SERVER_COUNT) {
             self.inject_survivable_fault(create_graceful_restart(DiskState::Empty), 0, server, None);
             let problem = format!("the drain of server {server} does not complete");
-            self.wait_for_drain(&problem, |simulation| simulation.servers[server].is_serving())?;
+            self.wait_until(DRAIN_TIMEOUT_US, &problem, |simulation| simulation.servers[server].is_serving())?;
             self.wait_for_readiness(&[server])?;
         }
         Ok(())

@@ -334,9 +334,7 @@ impl FaultGenerator {
         };
         machine.fault_timeline.record_disk_loss(simulation.now_us, name == "disk.emptied");
         tracing::info!("FAULT server {server}: {name}");
-        let invariants = simulation.get_invariants_mut();
-        invariants.has_damaged_disk = true;
-        invariants.coverage.add_count(name, 1);
+        simulation.get_invariants_mut().coverage.add_count(name, 1);
     }
 
     /// Starts a spare, or drains `server`, which then stays off for long.

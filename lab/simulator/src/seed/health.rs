@@ -4,16 +4,11 @@ use std::fmt::Write;
 
 use framelog_client::Session;
 use framelog_node::Node;
-use framelog_protocol::{History, MemberId, NodeId, RoomId, SeatStatus};
+use framelog_protocol::{History, MemberId, NodeId, RoomId};
 use framelog_replication::{PrefixStatus, Recoverability, Replica};
 
 use crate::invariants::{Invariants, ObservedRoom};
 use crate::simulation::Simulation;
-
-/// One observation of a wait covers this much time on each side, which bridges a change of the coordinator.
-const SEAT_WAIT_MARGIN_US: u64 = 300_000;
-/// A connected player's witness lease outlasts a pause of this length.
-const MIN_LEASE_US: u64 = 16_000_000;
 
 impl Simulation {
     pub(super) fn get_invariants(&self) -> &Invariants {
@@ -49,40 +44,6 @@ impl Simulation {
     /// Returns whether the room's only log waits for a client. That takes a node that has deleted a tombstone.
     pub(super) fn is_dormant(&self, room_id: RoomId) -> bool {
         self.get_replicas(room_id).any(|(_, replica)| replica.get_recoverability() == Some(Recoverability::NeedsClient))
-    }
-
-    pub(super) fn record_seat_waits(&mut self) {
-        let room_ids = self.get_live_rooms().map(|(room_id, _)| room_id);
-        for room_id in Vec::from_iter(room_ids.filter(|room_id| self.is_awaiting_absent_seat(*room_id))) {
-            let history = self.get_replicas(room_id).find_map(|(member_id, _)| self.find_history(member_id, room_id));
-            // The first frame is due one tick after the wait.
-            let tick_us = history.map_or(0, |history| history.get_settings().get_frame_time_us(1));
-            let times_us = self.seat_wait_times_us.entry(room_id.0).or_default();
-            let start_us = self.now_us.saturating_sub(SEAT_WAIT_MARGIN_US);
-            let start_us = times_us.pop_if(|time_us| time_us.end >= start_us).map_or(start_us, |time_us| time_us.start);
-            times_us.push(start_us..self.now_us + SEAT_WAIT_MARGIN_US + tick_us);
-        }
-    }
-
-    pub(super) fn has_seat_wait(&self) -> bool {
-        self.get_invariants().rooms.keys().any(|room_id| self.is_awaiting_absent_seat(*room_id))
-    }
-
-    pub(super) fn is_awaiting_absent_seat(&self, room_id: RoomId) -> bool {
-        let mut rooms =
-            self.get_replicas(room_id).filter_map(|(member_id, _)| self.find_node(member_id)?.get_room(room_id));
-        rooms.any(|room| room.is_awaiting_absent_seat())
-    }
-
-    /// Returns whether players who stay connected may be unable to vouch for the room's logs at `time_us`: their leases have
-    /// expired, or the coordinator does not know all their claims to be committed.
-    pub(super) fn may_lack_witness(&self, room_id: RoomId, time_us: u64) -> bool {
-        let has_unclaimed_seat = |history: &History| {
-            history.get_seats().iter().any(|state| state.status == SeatStatus::Unclaimed && state.generation == 0)
-        };
-        let mut coordinators = self.get_replicas(room_id).filter(|(_, replica)| replica.get_history_check().is_some());
-        time_us > self.get_invariants().rooms[&room_id].last_frame_us + MIN_LEASE_US
-            || coordinators.any(|(member_id, _)| self.find_history(member_id, room_id).is_none_or(has_unclaimed_seat))
     }
 
     pub(super) fn find_history(&self, member_id: MemberId, room_id: RoomId) -> Option<&History> {
@@ -139,13 +100,12 @@ impl Simulation {
             let (role, ballot, log) = (replica.get_role(), replica.get_ballot(), replica.get_log());
             _ = write!(
                 text,
-                "\n    {} {role:?} in {ballot:x?}, {} of {} entries committed, members {}, learner {:?}, witness request {:x?}",
+                "\n    {} {role:?} in {ballot:x?}, {} of {} entries committed, members {}, learner {:?}",
                 format_member(member_id),
                 replica.get_commit_length(),
                 log.get_length(),
                 members.join(" "),
                 replica.get_replacement().map(|(_, learner)| format_member(learner.id)),
-                replica.get_witness_request(),
             );
             if log.get_tail_start() > 0 {
                 let (status, verified_start) = (log.get_prefix_status(), log.get_verified_start().0);

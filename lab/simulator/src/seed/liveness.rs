@@ -10,14 +10,11 @@ use crate::simulation::Simulation;
 const POLL_INTERVAL_US: u64 = 10_000;
 /// A room that has not confirmed this long after a majority's return is stuck.
 const RESUME_TIMEOUT_US: u64 = 5_000_000;
-/// A timeout starts at most this much later for a room whose recovery waits for an absent player.
-const MAX_SEAT_WAIT_US: u64 = 20_000_000;
 const REDUNDANCY_TIMEOUT_US: u64 = 15_000_000;
 const WIPE_OBSERVATION_US: u64 = 1_500_000;
-const MIN_REMAINING_US: u64 = 500_000;
 const CATCH_UP_TIMEOUT_US: u64 = 10_000_000;
 const FINISH_TIMEOUT_US: u64 = 30_000_000;
-/// A room that has missed a deadline is observed for this much longer, which covers a recovery's wait for players.
+/// A room that has missed a deadline is observed for this much longer.
 const LATE_OBSERVATION_US: u64 = 25_000_000;
 
 impl Simulation {
@@ -36,15 +33,11 @@ impl Simulation {
             .collect();
         loop {
             let rooms = &self.get_invariants().rooms;
-            let may_await_seat = |room_id| {
-                self.now_us <= start_us + MAX_SEAT_WAIT_US
-                    && (!has_reliable_players || self.may_lack_witness(room_id, start_us))
-            };
             waiting_rooms.retain_mut(|(room_id, length, since_us)| {
                 // The timeout of a dormant room starts when a client asks for it. The record shows whether a client
                 // that was present went unanswered.
                 let is_dormant = !has_reliable_players && self.is_dormant(*room_id);
-                if is_dormant || (self.is_awaiting_absent_seat(*room_id) && may_await_seat(*room_id)) {
+                if is_dormant {
                     *since_us = self.now_us;
                 }
                 let is_exempt = is_dormant && self.now_us >= start_us + timeout_us;
@@ -73,7 +66,6 @@ impl Simulation {
         since_us: u64,
         is_satisfied: impl Fn(&Self) -> bool,
     ) -> Result<String, String> {
-        let cause = if self.is_awaiting_absent_seat(room_id) { " in a recovery's wait for players" } else { "" };
         let end_us = self.now_us + LATE_OBSERVATION_US;
         let is_done =
             |simulation: &Self| simulation.get_invariants().rooms[&room_id].has_ended || is_satisfied(simulation);
@@ -81,7 +73,7 @@ impl Simulation {
             self.run_checked(self.now_us + POLL_INTERVAL_US)?;
         }
         let state = if is_done(self) { "late" } else { "stuck" };
-        Ok(format!("{state}{cause} for {:.1} s", (self.now_us - since_us) as f64 / 1e6))
+        Ok(format!("{state} for {:.1} s", (self.now_us - since_us) as f64 / 1e6))
     }
 
     /// Returns how long the slowest room takes to confirm a frame, or to have a leader if its match has not started.
@@ -116,19 +108,13 @@ impl Simulation {
         })
     }
 
-    /// Powers off one server of a room for good. With reliable players, often another one crashes and returns, which
-    /// leaves the players as the only witnesses. Returns the time to resume.
+    /// Powers off one server of a room for good. Often the process of another one is killed and restarts. Returns the time
+    /// to resume.
     pub(super) fn lose_server(&mut self, has_reliable_players: bool) -> Result<Option<u64>, String> {
         self.wait_for_result_copies()?;
         let mut random = self.scenario.derive_stream("lost_server", 0);
-        let restarts_second_server = has_reliable_players && random.draw_bool(0.7);
-        // A player who has received the end leaves, and is then missing as a witness for those who have not.
-        let is_protected = |room_id| {
-            let room = &self.get_invariants().rooms[&room_id];
-            let has_all_witnesses = room.frame_count > 0 && !room.has_ended && room.remaining_us > MIN_REMAINING_US;
-            self.is_redundant(room_id, usize::MAX) && (has_all_witnesses || !restarts_second_server)
-        };
-        let are_rooms_protected = self.get_rooms_in_use().all(is_protected);
+        let restarts_second_server = random.draw_bool(0.7);
+        let are_rooms_protected = self.get_rooms_in_use().all(|room_id| self.is_redundant(room_id, usize::MAX));
         let Some(mut servers) = self.get_live_rooms().next().map(|(_, room)| room.servers.clone()) else {
             return Ok(None);
         };
@@ -141,10 +127,11 @@ impl Simulation {
         // A real bootstrap address outlives any one server.
         let index = (index + usize::from(self.servers[servers[index]].is_bootstrap_server())) % servers.len();
         let lost_server = servers.swap_remove(index);
-        let loss = Fault { expect: Expectation::Failover, ..create_fault(kind.clone(), None) };
+        let loss = Fault { expect: Expectation::Failover, ..create_fault(kind, None) };
         self.plan.inject_fault(self.now_us, &loss, vec![lost_server], None);
         let down_us = 20_000 + random.draw_below(300_000);
         if restarts_second_server {
+            let kind = FaultKind::Kill { restart_after_s: None, disk: DiskState::Intact, snapshot_age_s: None };
             let fault = create_fault(kind, Some(down_us as f64 / 1e6));
             self.plan.inject_fault(self.now_us, &fault, vec![random.choose(&servers)], None);
         }

@@ -22,7 +22,7 @@ pub(super) struct Shape {
     pub settings: ServerSettings,
     /// When the last fault has healed.
     pub heal_us: u64,
-    /// Every player joins, stays and can answer as a witness.
+    /// Every player joins, stays and is connected.
     pub has_reliable_players: bool,
 }
 

@@ -51,17 +51,15 @@ fn former_members_with_old_disks_wait_for_the_rest_of_their_cluster() {
 }
 
 #[test]
-fn a_room_whose_players_are_all_connected_recovers_without_the_rest_of_its_cluster() {
-    for are_clients_connected in [true, false] {
-        let (mut simulation, room_servers, _) = start_room_on_half_of_the_servers();
-        (0..6).for_each(|server| simulation.execute_action(server, ServerAction::PowerOff));
-        (!are_clients_connected).then(|| lobbies::disconnect_clients(&mut simulation, 6));
+fn only_servers_that_have_kept_their_markers_recover_a_room_without_the_rest_of_its_cluster() {
+    for (action, expected_count) in [(ServerAction::Kill, 1), (ServerAction::PowerOff, 0)] {
+        let (mut simulation, room_servers, other_servers) = start_room_on_half_of_the_servers();
+        (0..6).for_each(|server| simulation.execute_action(server, action.clone()));
         room_servers.iter().for_each(|server| simulation.start_server(*server, DiskState::Intact));
-        simulation.run_for_s(if are_clients_connected { 2 } else { 25 });
-        assert_eq!(simulation.sum_metric(|metrics| metrics.led_room_count), usize::from(are_clients_connected));
-        let mut rooms =
-            simulation.servers.iter().flat_map(|server| &server.threads).flat_map(|thread| thread.node.get_rooms());
-        assert!(rooms.all(|(_, room)| !room.is_checking_history(u64::MAX)), "the pause extends the clients' timeouts");
+        simulation.run_for_s(if expected_count == 1 { 1 } else { 25 });
+        assert_eq!(simulation.sum_metric(|metrics| metrics.led_room_count), expected_count, "{action:?}");
+        other_servers.iter().for_each(|server| simulation.start_server(*server, DiskState::Intact));
+        assert!(simulation.poll_until(6, |simulation| has_leader(simulation, &room_servers)), "{action:?}");
     }
 }
 
@@ -104,7 +102,6 @@ fn former_members_wait_for_their_cluster_although_they_hear_a_relaunched_app() {
 
 /// Outside the fault model: three disks are damaged.
 #[test]
-#[should_panic(expected = "the former members run a second history")]
-fn known_issue_former_members_wait_for_their_cluster_although_their_last_session_confirms_them() {
+fn former_members_wait_for_their_cluster_although_their_last_session_confirms_them() {
     assert_former_members_wait_beside_player(|_| {});
 }

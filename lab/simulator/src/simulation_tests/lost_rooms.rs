@@ -28,7 +28,6 @@ impl Simulation {
 
     /// Kills servers 0 and 1, and restarts them with empty disks.
     fn wipe_two_servers(&mut self) {
-        self.invariants.iter_mut().for_each(|invariants| invariants.has_damaged_disk = true);
         self.kill_servers(&[0, 1]);
         (0..2).for_each(|server| self.start_server(server, DiskState::Empty));
     }
@@ -52,7 +51,6 @@ fn a_lone_log_that_needs_a_client_is_reported_and_blocks_neither_readiness_nor_a
     let impairments = Impairments(vec![Impairment::Network { remotes, direction: FaultDirection::Inbound, effect }]);
     // The other servers would forward a hello.
     (0..3).for_each(|server| simulation.execute_action(server, ServerAction::SetImpairments(impairments.clone())));
-    simulation.invariants.iter_mut().for_each(|invariants| invariants.has_damaged_disk = true);
     simulation.kill_servers(&[0, 1]);
     for (server, state) in [DiskState::Intact, DiskState::Empty, DiskState::Intact].into_iter().enumerate() {
         simulation.start_server(server, state);

@@ -67,7 +67,8 @@ fn a_returning_zone_takes_the_replica_that_no_player_depends_on() {
         prefer_server(&mut simulation, 4, leader_id);
         simulation.run_for_s(3);
         simulation.execute_action(2, ServerAction::Kill);
-        simulation.run_for_s(8);
+        // The room gets a second replica in one zone.
+        simulation.run_for_s(25);
         for server in (0..4).filter(|server| *server != reached_server) {
             block_remotes(&mut simulation, server, &[SOME_CLIENTS]);
         }

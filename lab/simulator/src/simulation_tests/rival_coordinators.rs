@@ -1,4 +1,4 @@
-//! A recovery by witnesses during a move, in which three replicas with equal logs take turns as its coordinator.
+//! A recovery during a move, in which three replicas with equal logs take turns as its coordinator.
 
 use std::collections::BTreeMap;
 
@@ -40,7 +40,7 @@ fn collect_results(simulation: &mut Simulation, duration_s: u64, frame_counts: &
         let threads = simulation.servers.iter().flat_map(|server| &server.threads);
         for (room_id, room) in threads.flat_map(|thread| thread.node.get_rooms()) {
             if let Some(history) =
-                room.get_reportable_history().filter(|history| history.has_ended() && room.is_current())
+                room.get_history().filter(|history| history.has_ended() && room.get_replica().is_current_leader())
             {
                 frame_counts.insert(room_id, history.get_frame_count());
             }
@@ -48,20 +48,9 @@ fn collect_results(simulation: &mut Simulation, duration_s: u64, frame_counts: &
     }
 }
 
-/// The wait for the absent players takes 21 s.
 #[test]
-#[should_panic(expected = "results are missing 30 s after the restart")]
-fn known_issue_ended_rooms_have_results_after_one_wait_for_absent_players() {
+fn ended_rooms_have_complete_results_3_s_after_the_restart() {
     let (mut simulation, mut frame_counts) = (restart_server_during_moves(), BTreeMap::new());
-    collect_results(&mut simulation, 30, &mut frame_counts);
-    assert_eq!(frame_counts.len(), ROOM_COUNT, "results are missing 30 s after the restart");
-}
-
-#[test]
-fn ended_rooms_have_complete_results_once_the_dead_server_returns() {
-    let (mut simulation, mut frame_counts) = (restart_server_during_moves(), BTreeMap::new());
-    collect_results(&mut simulation, 30, &mut frame_counts);
-    simulation.start_server(DEAD_SERVER, DiskState::Intact);
-    collect_results(&mut simulation, 5, &mut frame_counts);
+    collect_results(&mut simulation, 3, &mut frame_counts);
     assert_eq!(Vec::from_iter(frame_counts.into_values()), [FRAME_COUNT; ROOM_COUNT]);
 }

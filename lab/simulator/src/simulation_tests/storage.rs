@@ -267,7 +267,6 @@ fn a_full_stop_longer_than_the_retention_discards_no_log_beside_two_empty_disks(
 /// Stops all servers of a match that has outlasted their retention of 60 s, for `downtime_s`.
 fn check_log_survives_full_stop(downtime_s: u64, empty_disk_count: usize) {
     let mut simulation = start_cluster(3, 1, &format!("{SMALL_ROOM}, match_length_s = 200, start_at_warmup = true"));
-    simulation.invariants.iter_mut().for_each(|invariants| invariants.has_damaged_disk = true);
     for server in 0..3 {
         simulation.run_for_s(3);
         Arc::make_mut(&mut simulation.servers[server].settings).replay_retention_s = 60;
@@ -308,7 +307,6 @@ fn a_room_is_archived_after_its_majority_was_down_for_15_minutes() {
 #[test]
 fn a_replica_is_given_up_15_minutes_after_the_other_members_have_answered_without_a_log() {
     let (mut simulation, servers) = start_long_outage();
-    simulation.invariants.iter_mut().for_each(|invariants| invariants.has_damaged_disk = true);
     servers[1..].iter().for_each(|server| simulation.start_server(*server, DiskState::Empty));
     let is_given_up = |simulation: &mut Simulation| {
         simulation.sum_metric(|metrics| metrics.counters.abandoned_replica_total as usize) == 1

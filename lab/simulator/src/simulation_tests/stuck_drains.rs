@@ -58,8 +58,7 @@ fn an_interrupted_creation_beside_a_removed_server_does_not_block_a_drain() {
 }
 
 #[test]
-#[should_panic(expected = "a room that was never admitted blocks the drain")]
-fn known_issue_a_creation_that_a_restart_interrupts_beside_a_removed_server_does_not_block_a_drain() {
+fn a_creation_that_a_restart_interrupts_beside_a_removed_server_does_not_block_a_drain() {
     check_drain_after_failed_creation(true);
 }
 

@@ -42,12 +42,12 @@ fn known_issue_mass_disconnect_in_a_small_cluster_delays_roommates_by_at_most_on
 #[test]
 fn an_ended_room_without_players_recovers_from_two_servers_during_a_move() {
     let faults_and_events = "{ at_s = 2, kind = 'power_loss', target = 'zone:2', expect = 'failover' },
-        { at_s = 12, kind = 'power_loss', target = 'zone:1', expect = 'pause', restart_after_s = 1 }]
+        { at_s = 12, kind = 'kill', target = 'zone:1', expect = 'pause', restart_after_s = 1 }]
         client_events = [{ at_s = 1, kind = 'outage', select = 'seats:0', absence_s = 1000 }";
     let mut scenario = create_scenario(4, 45, faults_and_events);
     let class = &mut scenario.room_classes[0];
     (class.players, class.tick_hz, class.match_length_s) = (1.0.into(), 20.0.into(), 11.0.into());
     let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
     assert!(outcome.report.passed, "{}", outcome.report);
-    assert!(outcome.coverage.get_count("room.recoveries_by_witnesses") > 0, "no room has recovered");
+    assert!(outcome.servers.0.iter().all(|server| server.paused_room_count == 0), "{}", outcome.servers);
 }

@@ -19,7 +19,7 @@ fn a_restarted_server_rejoins_through_the_majority_and_covers_the_next_death() {
         let outcome = simulate_faults(3, 5, &faults);
         assert_metric_at_most(&outcome, "failover_stall_max_ms", 150.0);
         assert_eq!(outcome.coverage.get_count("room.recoveries_by_all_replicas"), 0, "{disk}");
-        assert_eq!(outcome.coverage.get_count("room.recoveries_by_witnesses"), 0, "{disk}");
+        assert_eq!(outcome.coverage.get_count("room.recoveries_by_majority"), 0, "{disk}");
     }
 }
 
@@ -47,25 +47,37 @@ fn all_three_servers_recover_from_a_total_power_loss_with_one_disk_damaged() {
 }
 
 #[test]
-fn players_testify_when_two_servers_die_and_one_returns() {
-    for disk in [DISKS[0], DISKS[1], DISKS[3]] {
+fn two_servers_recover_when_one_of_two_killed_processes_restarts() {
+    for (disk, downtime_s) in [(DISKS[0], 1), (DISKS[1], 1), (DISKS[0], 30)] {
         let faults = format_power_loss(1.0, "zone:0", "failover", "")
-            + &format_power_loss(3.0, "zone:1", "pause", &format!("restart_after_s = 1, {disk}"));
-        let outcome = simulate_faults(3, 7, &faults);
+            + &format_power_loss(3.0, "zone:1", "pause", &format!("restart_after_s = {downtime_s}, {disk}"));
+        let outcome = simulate_faults(3, 6 + downtime_s, &faults.replace("power_loss", "kill"));
         assert_metric_at_most(&outcome, "resume_max_ms", 1000.0);
-        assert_eq!(outcome.coverage.get_count("room.recoveries_by_witnesses"), ROOM_COUNT as u64, "{disk}");
+        assert_eq!(outcome.coverage.get_count("room.recoveries_by_majority"), ROOM_COUNT as u64, "{disk}");
     }
 }
 
 #[test]
-fn players_veto_two_logs_that_lack_frames_they_received() {
+fn a_rebooted_server_beside_a_running_one_waits_for_the_third() {
+    for disk in [DISKS[0], DISKS[1], DISKS[3]] {
+        let faults = format_power_loss(1.0, "zone:0", "failover", "restart_after_s = 6")
+            + &format_power_loss(3.0, "zone:1", "pause", &format!("restart_after_s = 1, {disk}"));
+        let outcome = run_scenario(&create_scenario(3, 10, &faults), &RunOptions::default(), |_, _| {}).unwrap();
+        assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+        assert_eq!(outcome.coverage.get_count("room.recoveries_by_majority"), 0, "{disk}");
+        assert_eq!(outcome.coverage.get_count("room.recoveries_by_all_replicas"), ROOM_COUNT as u64, "{disk}");
+        assert_eq!(get_metric(&outcome, "completed_matches"), ROOM_COUNT as f64);
+    }
+}
+
+#[test]
+fn two_logs_that_lack_committed_frames_wait_for_the_third() {
     // Server 0 falls behind, server 1 is rolled back, and only server 2 has all frames.
     let faults = format_power_loss(1.0, "zone:0", "failover", "restart_after_s = 2.5")
         + &format_power_loss(3.0, "zone:1", "pause", &format!("restart_after_s = 0.5, {}", DISKS[3]))
         + &format_power_loss(3.0, "zone:2", "pause", "restart_after_s = 3");
     let outcome = simulate_faults(3, 8, &faults);
-    assert!(outcome.coverage.get_count("log.witness_requests") >= ROOM_COUNT as u64);
-    assert_eq!(outcome.coverage.get_count("room.recoveries_by_witnesses"), 0);
+    assert_eq!(outcome.coverage.get_count("room.recoveries_by_majority"), 0);
     assert_eq!(outcome.coverage.get_count("room.recoveries_by_all_replicas"), ROOM_COUNT as u64);
     assert_eq!(get_metric(&outcome, "completed_matches"), ROOM_COUNT as f64);
 }

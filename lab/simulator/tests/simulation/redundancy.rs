@@ -295,42 +295,40 @@ fn rooms_that_expire_during_a_drain_do_not_prolong_its_redirects() {
 }
 
 #[test]
-fn a_death_soon_after_the_loss_of_a_zone_stalls_no_room() {
+fn a_process_restart_soon_after_the_loss_of_a_zone_pauses_its_rooms_only_while_it_is_down() {
     for delay_s in [5, 15] {
         let faults = format!(
             "{{ at_s = 1, kind = 'power_loss', target = 'zone:2', expect = 'failover' }},
-            {{ at_s = {}, kind = 'power_loss', target = 'busiest', expect = 'failover' }}",
+            {{ at_s = {}, kind = 'kill', target = 'busiest', expect = 'pause', restart_after_s = 1 }}",
             1 + delay_s
         );
         let mut scenario = create_scenario(9, 20, &faults);
-        scenario.infrastructure.zones = 3;
-        let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
-        let stall_ms = get_metric(&outcome, "stall_max_ms");
-        assert!(stall_ms <= 300.0, "a death {delay_s} s after a zone's loss stalls rooms for {stall_ms} ms");
+        (scenario.infrastructure.zones, scenario.rooms.no_show_probability) = (3, 0.3);
+        assert_metric_at_most(&simulate_scenario(&scenario), "resume_max_ms", 1000.0);
     }
 }
 
 #[test]
-fn matches_survive_the_wipe_of_a_zone_with_two_of_their_replicas() {
+fn a_death_25_s_after_the_loss_of_a_zone_stalls_no_room() {
     let faults = r#"
         { at_s = 1, kind = "power_loss", target = "zone:2", expect = "failover" },
-        { at_s = 24, kind = "power_loss", target = "zone:0", expect = "pause", restart_after_s = 1, disk = "empty" }"#;
-    // Zone 0 has two of the three servers that remain.
-    let mut scenario = create_scenario(4, 30, faults);
-    (scenario.infrastructure.zones, scenario.room_classes[0].tick_hz) = (3, 20.0.into());
-    assert_eq!(get_metric(&simulate_scenario(&scenario), "completed_matches"), ROOM_COUNT as f64);
+        { at_s = 26, kind = "power_loss", target = "busiest", expect = "failover" }"#;
+    let mut scenario = create_scenario(9, 30, faults);
+    (scenario.infrastructure.zones, scenario.rooms.no_show_probability) = (3, 0.3);
+    assert_metric_at_most(&simulate_scenario(&scenario), "stall_max_ms", 300.0);
 }
 
 #[test]
-#[should_panic(expected = "stall_max_ms exceeds 300")]
-fn known_issue_a_death_soon_after_the_loss_of_a_zone_stalls_no_room_with_a_seat_that_never_joined() {
+fn the_wipe_of_a_zone_with_two_replicas_of_a_room_changes_no_frame() {
     let faults = r#"
         { at_s = 1, kind = "power_loss", target = "zone:2", expect = "failover" },
-        { at_s = 12, kind = "power_loss", target = "zone:1", expect = "failover" }"#;
-    let mut scenario = create_scenario(4, 14, faults);
-    (scenario.infrastructure.zones, scenario.rooms.no_show_probability) = (3, 0.3);
-    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
-    assert_metric_at_most(&outcome, "stall_max_ms", 300.0);
+        { at_s = 24, kind = "power_loss", target = "zone:0", expect = "abort", restart_after_s = 1, disk = "empty" }"#;
+    // Zone 0 has two of the three servers that remain.
+    let mut scenario = create_scenario(4, 90, faults);
+    (scenario.infrastructure.zones, scenario.room_classes[0].tick_hz) = (3, 20.0.into());
+    let outcome = simulate_scenario(&scenario);
+    assert_eq!(get_metric(&outcome, "completed_matches"), 0.0);
+    assert!(get_metric(&outcome, "abort_notice_max_ms") > 0.0);
 }
 
 #[test]
@@ -345,7 +343,7 @@ fn a_move_is_complete_although_all_players_go_offline_15_s_after_the_loss_of_a_z
 }
 
 #[test]
-fn a_returning_player_completes_a_move_after_a_second_death() {
+fn a_move_without_players_is_complete_before_a_second_death() {
     let faults_and_events = "{ at_s = 2, kind = 'power_loss', target = 'zone:2', expect = 'failover' },
         { at_s = 8, kind = 'power_loss', target = 'zone:1', expect = 'pause' }]
         client_events = [{ at_s = 1, kind = 'outage', select = 'seats:0', absence_s = 10 }";
@@ -353,11 +351,10 @@ fn a_returning_player_completes_a_move_after_a_second_death() {
     (scenario.room_classes[0].players, scenario.room_classes[0].tick_hz) = (1.0.into(), 20.0.into());
     let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
     assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
-    // Rooms pause from the second death until their players return, for 3 s.
-    assert!(get_metric(&outcome, "confirmed_frames") >= ROOM_COUNT as f64 * 16.5 * 20.0, "{}", outcome.report);
+    assert!(get_metric(&outcome, "confirmed_frames") >= ROOM_COUNT as f64 * 19.5 * 20.0, "{}", outcome.report);
 }
 
-/// A move waits for two offline players, of whom one returns after a second server has restarted with `disk`.
+/// A room moves while its two players are offline. One returns after a second server has restarted with `disk`.
 fn create_interrupted_move_scenario(disk: &str) -> Scenario {
     let faults_and_events = format!(
         "{{ at_s = 2, kind = 'power_loss', target = 'zone:2', expect = 'failover' }},
@@ -370,31 +367,21 @@ fn create_interrupted_move_scenario(disk: &str) -> Scenario {
     scenario
 }
 
-fn assert_returning_player_completes_move(disk: &str) {
-    let outcome = run_scenario(&create_interrupted_move_scenario(disk), &RunOptions::default(), |_, _| {}).unwrap();
-    assert!(get_metric(&outcome, "confirmed_frames") >= ROOM_COUNT as f64 * 16.5 * 20.0, "rooms stay paused");
+#[test]
+fn a_move_without_players_is_complete_before_a_restart_or_a_wipe() {
+    for disk in ["intact", "empty"] {
+        let outcome = run_scenario(&create_interrupted_move_scenario(disk), &RunOptions::default(), |_, _| {}).unwrap();
+        assert!(get_metric(&outcome, "confirmed_frames") >= ROOM_COUNT as f64 * 19.5 * 20.0, "rooms pause for {disk}");
+    }
 }
 
 #[test]
-fn a_returning_player_completes_a_move_after_a_restart_without_its_roommate() {
-    assert_returning_player_completes_move("intact");
-}
-
-#[test]
-#[should_panic(expected = "rooms stay paused")]
-fn known_issue_a_returning_player_completes_a_move_after_a_wipe_without_its_roommate() {
-    assert_returning_player_completes_move("empty");
-}
-
-#[test]
-#[should_panic(expected = "a room stays paused")]
-fn known_issue_a_returning_player_on_a_lossy_link_completes_a_move_after_a_restart_without_its_roommate() {
+fn a_returning_player_on_a_lossy_link_finds_its_room_running_after_a_move_and_a_restart() {
     let mut scenario = create_interrupted_move_scenario("intact");
     scenario.size.single_machine.rooms = 40;
     let profile = "base_rtt_ms = 20
         gilbert_elliott = { mean_good_ms = 1000, mean_bad_ms = 1000, loss_good = 0.1, loss_bad = 0.1 }";
     scenario.profiles.insert("probe".into(), toml::from_str(profile).unwrap());
-    // About one seed in six has such a room.
     for seed in 0..48 {
         let outcome = run_scenario(&Scenario { seed, ..scenario.clone() }, &RunOptions::default(), |_, _| {}).unwrap();
         let is_any_paused = outcome.servers.0.iter().any(|server| server.paused_room_count > 0);
@@ -411,9 +398,9 @@ fn assert_rooms_survive_outage_and_wipe(departure_s: u32) {
     (scenario.infrastructure.zones, scenario.room_classes[0].tick_hz) = (3, 10.0.into());
     scenario.client_events[0].at_s = departure_s.into();
     let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
-    // The wipe comes after 70 frames, and the wait for the absent seat costs about 220 of the 750.
+    // The wipe comes after 70 frames, and the pause may cost 50 of the 750.
     assert!(
-        get_metric(&outcome, "confirmed_frames") > ROOM_COUNT as f64 * 490.0,
+        get_metric(&outcome, "confirmed_frames") > ROOM_COUNT as f64 * 700.0,
         "matches are lost: {}",
         outcome.report
     );
@@ -425,7 +412,6 @@ fn a_room_with_an_absent_player_survives_a_wipe_after_a_short_zone_outage() {
 }
 
 #[test]
-#[should_panic(expected = "matches are lost")]
-fn known_issue_a_room_whose_player_goes_during_a_short_zone_outage_survives_a_wipe() {
+fn a_room_whose_player_goes_during_a_short_zone_outage_survives_a_wipe() {
     assert_rooms_survive_outage_and_wipe(6);
 }

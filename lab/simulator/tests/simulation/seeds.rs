@@ -15,7 +15,7 @@ fn the_first_seeds_pass_and_reach_every_recovery_rule() {
         "node.leadership_transfers",
         "node.replacements",
         "room.recoveries_by_all_replicas",
-        "room.recoveries_by_witnesses",
+        "room.recoveries_by_majority",
     ] {
         assert!(summary.covering_seed_counts.get_count(event) >= 15, "too few seeds reach {event}:\n{summary}");
     }
@@ -58,44 +58,16 @@ fn known_issue_seeds_with_stalls_of_other_causes_pass() {
     }
 }
 
-/// See journal/relaunch-beside-a-hung-disk-delays-move.md. A change of any message can alter the seed's course.
 #[test]
-#[should_panic(expected = "GrayFailure(HungDisk): no confirmation within 5 s")]
-fn known_issue_a_room_whose_only_player_relaunches_survives_a_death_30_s_after_a_disk_has_hung() {
+fn a_room_whose_only_player_relaunches_survives_a_death_30_s_after_a_disk_has_hung() {
     assert_eq!(run_seed(70000349).failure, None);
 }
 
-/// See journal/replay-without-a-copy-blocks-readiness.md. A change of any message can alter the seed's course.
+/// These failed on causes that are still undiagnosed: see journal/final-checks.md, replay-without-a-copy-blocks-readiness.md
+/// and slow-creation-beside-a-sick-server.md. Their courses have changed since, so they no longer show those bugs.
 #[test]
-#[should_panic(expected = "is not ready within 30 s")]
-fn known_issue_servers_become_ready_after_overlapping_restarts_around_the_end_of_a_room() {
-    assert_eq!(run_seed(70014666).failure, None);
-}
-
-/// See journal/slow-creation-beside-a-sick-server.md. A change of any message can alter a seed's course.
-#[test]
-#[should_panic(expected = "creation on a healthy server takes too long")]
-fn known_issue_a_sick_server_delays_no_creation_with_a_key() {
-    for seed in [70002036, 70016794, 70022477] {
+fn seeds_with_slow_readiness_creations_drains_and_joins_pass() {
+    for seed in [70014666, 70002036, 70016794, 70022477, 70037307, 70041578, 70072662] {
         assert_eq!(run_seed(seed).failure, None, "seed {seed}");
     }
-}
-
-/// See journal/final-checks.md for this test and the next two. A change of any message can alter a seed's course.
-#[test]
-#[should_panic(expected = "the drains do not complete within 30 s")]
-fn known_issue_the_drains_of_a_scale_in_complete() {
-    assert_eq!(run_seed(70037307).failure, None);
-}
-
-#[test]
-#[should_panic(expected = "UnansweredJoins")]
-fn known_issue_a_join_during_faults_gets_an_answer() {
-    assert_eq!(run_seed(70041578).failure, None);
-}
-
-#[test]
-#[should_panic(expected = "missed_run_max_ms")]
-fn known_issue_an_online_player_at_1_hz_misses_no_four_inputs_in_a_row() {
-    assert_eq!(run_seed(70072662).failure, None);
 }

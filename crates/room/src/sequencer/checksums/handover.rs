@@ -10,6 +10,7 @@ use crate::checksum_handover::{
     ChecksumBlock, DifferenceSummary, FRAME_CAPACITY, MAX_SIDE_COUNT, OpenReports, discard_old_reports,
     iter_stored_reports,
 };
+use crate::local_state::LocalRoomState;
 use crate::message::RoomMessage;
 use crate::sequencer::Sequencer;
 use crate::sequencer::checksum_vote::{MissingReports, Vote};
@@ -111,7 +112,7 @@ impl Sequencer {
     /// Sends all that a successor needs. Messages get lost and replicas move, so call it periodically.
     pub fn send_checksum_handover(&self, replica: &mut Replica, host: &mut impl Host) {
         if let Some(summary) = self.checksums.as_ref().and_then(ChecksumComparer::summarize_differences) {
-            summary.store_notes(replica, host);
+            summary.store(replica, host);
             RoomMessage::Differences(summary).broadcast(replica, host);
         }
         let seat_states = self.tail.get_seats();
@@ -127,14 +128,14 @@ impl Sequencer {
 
     pub(in crate::sequencer) fn has_unsent_differences(&self, replica: &Replica) -> bool {
         let summary = self.checksums.as_ref().and_then(ChecksumComparer::summarize_differences);
-        summary.is_some() && summary != DifferenceSummary::load_notes(replica)
+        summary.is_some() && summary != LocalRoomState::load(replica).differences
     }
 
     /// Continues the comparisons of earlier leaders. The next report or the end logs what that finds.
     pub fn inherit_checksums(&mut self, replica: &mut Replica) {
         let history = &*self.tail;
         discard_old_reports(replica, history.get_frame_count());
-        let summary = DifferenceSummary::load_notes(replica);
+        let summary = LocalRoomState::load(replica).differences;
         if let Some(summary) = summary.filter(|summary| summary.first_frame < history.get_frame_count()) {
             self.checksums.get_or_insert_with(|| ChecksumComparer::new(history)).restore_differences(summary, history);
         }

@@ -6,10 +6,10 @@ use framelog_protocol::Witness;
 use super::*;
 
 /// Returns a match that has recovered from a restart of `restart_count` nodes, while the others were stopped.
-fn start_recovered_match(restart_count: usize) -> Match {
+fn start_recovered_match(restart_count: usize, restart: Restart) -> Match {
     let mut world = World::start_match();
     world.is_running = [0, 1, 2].map(|node| node < restart_count);
-    (0..restart_count).for_each(|node| world.restart_node(node));
+    world.start_nodes(0..restart_count, restart);
     world.measure_for_ms(3000);
     assert!(world.players[0].stats.confirmed_frame_count > 60, "no recovery for restart_count = {restart_count}");
     world.is_running = [true; 3];
@@ -52,7 +52,8 @@ fn assert_restored_voter_confirms_no_frame(start_match: impl Fn() -> Match, is_r
                 (world.players[1].get_confirmed_frame_count(), (isolation_ms, downtime_ms, is_leader_restored));
             assert!(frame_count <= snapshot_frame_count + 3, "player 1 has {frame_count} frames for {case:?}");
 
-            world.restart_node(restored);
+            // A server that has been restored from a memory snapshot deletes its marker.
+            world.start_nodes([restored], Restart::Reboot);
             world.is_running = [true; 3];
             world.measure_for_ms(3000);
             assert!(world.players[0].stats.confirmed_frame_count > 60, "no resumption for {case:?}");
@@ -68,14 +69,14 @@ fn a_connected_player_keeps_a_restored_voter_from_confirming_other_frames() {
 
 #[test]
 fn a_connected_player_stops_a_restored_voter_in_a_match_that_has_recovered() {
-    for restart_count in [2, 3] {
-        assert_restored_voter_confirms_no_frame(|| start_recovered_match(restart_count), false);
+    for (restart_count, restart) in [(2, Restart::Process), (3, Restart::Process), (3, Restart::Reboot)] {
+        assert_restored_voter_confirms_no_frame(|| start_recovered_match(restart_count, restart), false);
     }
 }
 
 #[test]
 fn a_relaunched_app_stops_a_restored_voter_in_a_match_that_has_recovered() {
-    assert_restored_voter_confirms_no_frame(|| start_recovered_match(3), true);
+    assert_restored_voter_confirms_no_frame(|| start_recovered_match(3, Restart::Reboot), true);
 }
 
 #[test]

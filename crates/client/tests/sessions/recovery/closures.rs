@@ -1,10 +1,16 @@
-//! With one server down, a leave or a kick becomes stable without a roommate's acknowledgement.
+//! With one server down, a leave or a kick is reported and survives without any other player.
 
 use framelog_client::{Refusal, SessionError, SessionState};
-use framelog_cluster::{ApiError, ApiRequest, ApiResponse, SeatStatus};
+use framelog_cluster::{ApiRequest, ApiResponse, SeatStatus};
 
-use super::start_match;
-use crate::world::{SETTINGS, World};
+use super::Match;
+use crate::world::{Restart, SETTINGS, World};
+
+/// Returns a running match and its nodes, the leader first.
+fn start_match(seat_count: usize) -> (World, [usize; 3]) {
+    let game = Match::from_world(World::with_players(SETTINGS.with_seat_count(seat_count), Default::default()));
+    (game.world, [game.leader, game.lagging, game.follower])
+}
 
 /// Returns the seats in the response to `request`, which must take less than `timeout_ms`.
 #[track_caller]
@@ -37,7 +43,7 @@ fn check_with_each_server_down(seat_count: usize, check: impl Fn(&mut World)) {
 }
 
 #[test]
-fn the_api_reports_a_leave_while_the_roommate_is_offline() {
+fn the_api_reports_a_leave_while_the_other_player_is_offline() {
     check_with_each_server_down(2, |world| {
         world.players[1].set_link_up(false);
         world.run_for_ms(500);
@@ -49,33 +55,21 @@ fn the_api_reports_a_leave_while_the_roommate_is_offline() {
 }
 
 #[test]
-fn the_api_reports_the_stable_seats_until_an_unacknowledged_closure_is_released() {
+fn the_api_reports_a_closure_that_no_player_has_received() {
     for (seat_count, is_kick) in [(1, false), (2, false), (1, true), (2, true)] {
         let (mut world, [_, dead, _]) = start_match(seat_count);
         world.is_running[dead] = false;
         world.players.iter_mut().for_each(|player| player.downlink.is_blocked = [true; 3]);
-        let kick = build_kick(&world);
         if is_kick {
-            assert!(matches!(world.call_api(kick.clone()), ApiResponse::Error(ApiError::Unavailable { .. })));
+            let kick = build_kick(&world);
+            assert_eq!(request_seats(&mut world, kick, 1000)[0], SeatStatus::Kicked);
         } else {
             world.players[0].session.leave();
             world.run_for_ms(20);
             world.players[0].set_link_up(false);
-            world.run_for_ms(1100);
+            world.run_for_ms(100);
         }
-        let release_us = world.now_us + 20_000_000;
-        if seat_count > 1 {
-            assert_eq!(inspect_seats(&mut world)[0], SeatStatus::Claimed);
-        } else {
-            // The last closure has ended the room, which must not be reported as running afterwards.
-            let response = world.call_api(ApiRequest::InspectRoom { room_id: world.get_room().room_id });
-            assert!(matches!(response, ApiResponse::Error(ApiError::Unavailable { .. })), "{response:?}");
-        }
-        world.run_for_ms((release_us - world.now_us) / 1000);
-        assert_eq!(
-            request_seats(&mut world, kick, 500)[0],
-            if is_kick { SeatStatus::Kicked } else { SeatStatus::Left }
-        );
+        assert_eq!(inspect_seats(&mut world)[0], if is_kick { SeatStatus::Kicked } else { SeatStatus::Left });
     }
 }
 
@@ -94,7 +88,7 @@ fn the_api_reports_the_leaves_of_all_players() {
 }
 
 #[test]
-fn the_kick_of_a_connected_player_needs_no_roommate() {
+fn the_kick_of_a_connected_player_needs_no_other_player() {
     for seat_count in [1, 2] {
         check_with_each_server_down(seat_count, |world| {
             world.players[1..].iter_mut().for_each(|player| player.set_link_up(false));
@@ -134,20 +128,19 @@ fn the_api_reports_leaves_during_a_failover() {
 }
 
 #[test]
-fn players_who_leave_during_a_pause_are_witnesses_of_its_recovery() {
+fn leaves_during_a_pause_are_logged_by_its_recovery() {
     let (mut world, [leader, dead, _]) = start_match(2);
     (world.is_running[leader], world.is_running[dead]) = (false, false);
     world.run_for_ms(500);
     world.players.iter_mut().for_each(|player| player.session.leave());
     world.run_for_ms(100);
-    world.restart_node(leader);
-    world.is_running[leader] = true;
-    world.run_for_ms(25_000);
-    assert!(!inspect_seats(&mut world).contains(&SeatStatus::Claimed));
+    world.start_nodes([leader], Restart::Process);
+    world.run_for_ms(2000);
+    assert_eq!(inspect_seats(&mut world), [SeatStatus::Left; 2]);
 }
 
 #[test]
-fn a_player_who_leaves_just_before_a_power_loss_does_not_block_two_servers() {
+fn a_player_who_leaves_just_before_a_crash_does_not_block_two_servers() {
     for delay_us in (9000..30_000).step_by(1000) {
         let (mut world, [leader, first, second]) = start_match(2);
         world.players[1].set_link_up(false);
@@ -164,7 +157,7 @@ fn a_player_who_leaves_just_before_a_power_loss_does_not_block_two_servers() {
 }
 
 #[test]
-fn a_power_loss_that_erases_the_commit_of_a_closure_does_not_block_two_servers() {
+fn a_crash_that_erases_the_commit_of_a_closure_does_not_block_two_servers() {
     for (is_kick, synced_count) in
         [true, false].into_iter().flat_map(|is_kick| (1..6).map(move |count| (is_kick, count)))
     {
