@@ -43,10 +43,7 @@ pub use log::{Log, PrefixStatus};
 pub use loss::{Loss, LossCause};
 pub use quorum::RecoveryRule;
 pub use record::{Restorer, RoomState, is_entries_record};
-pub use replica::{
-    HistoryCheck, MembershipError, ProposeError, ProvenPrefix, Recoverability, Recovery, Replica, Role, WitnessOutcome,
-    WitnessReport,
-};
+pub use replica::{MembershipError, ProposeError, ProvenPrefix, Recoverability, Recovery, Replica, Role};
 pub use short_append::{Handle, HandleIssuer, ReceivedAppend, SentAppend, ShortAppend};
 pub use timeouts::MAX_ROUND_TRIP_US;
 pub use tombstone::Tombstone;
@@ -64,10 +61,7 @@ pub const MAX_FIRST_PAYLOAD_BYTES: usize = 700;
 pub const MAX_DISK_BOOT_COUNT: usize = 128;
 
 /// The size limit of [`Replica::set_encoded_notes`].
-pub const MAX_NOTES_BYTES: usize = 5 * MAX_NOTE_COUNT;
-
-/// How many values [`Replica::set_note`] keeps: one for each seat, and the rest for the room.
-pub const MAX_NOTE_COUNT: usize = framelog_protocol::MAX_SEAT_COUNT + 48;
+pub const MAX_NOTES_BYTES: usize = 320;
 
 /// The size limit of a log, including the length prefixes.
 pub const MAX_LOG_BYTES: usize = 1 << 31;

@@ -17,8 +17,7 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use common::{
-    API_KEY, Player, TestServer, allow_seat_wait, build_options_in_subnet, move_to_new_host, play_frames, play_until,
-    wait_until,
+    API_KEY, Player, TestServer, build_options_in_subnet, move_to_new_host, play_frames, play_until, wait_until,
 };
 use framelog_client::{Checkpoint, SessionConfig, UdpSession};
 use serde_json::{Value, json};
@@ -254,7 +253,6 @@ fn assert_first_frames(release: &Release, token_file_name: &str, expected_frames
 #[ignore = "takes 25 s"]
 fn slow_a_running_match_continues_with_its_tokens_and_a_checkpoint() {
     test_releases_concurrently(|release| {
-        allow_seat_wait();
         let cluster = StoredCluster::start(&release);
         continue_match(&release, "running");
         cluster.wait_until_ready();
@@ -264,7 +262,6 @@ fn slow_a_running_match_continues_with_its_tokens_and_a_checkpoint() {
 #[test]
 #[ignore = "takes 25 s"]
 fn slow_a_paused_match_continues_with_its_tokens_and_a_checkpoint() {
-    allow_seat_wait();
     let cluster = StoredCluster::start(&RELEASE_96F8036);
     continue_match(&RELEASE_96F8036, "paused");
     cluster.wait_until_ready();
@@ -273,7 +270,6 @@ fn slow_a_paused_match_continues_with_its_tokens_and_a_checkpoint() {
 #[test]
 #[ignore = "takes 25 s"]
 fn slow_commands_backfills_lobbies_and_delayed_spectators_keep_their_state() {
-    allow_seat_wait();
     let release = RELEASE_96F8036;
     let cluster = StoredCluster::start(&release);
     let path = release.read_room_path("features");
@@ -297,7 +293,6 @@ fn slow_commands_backfills_lobbies_and_delayed_spectators_keep_their_state() {
 #[test]
 #[ignore = "takes 25 s"]
 fn slow_history_files_keep_their_frames() {
-    allow_seat_wait();
     for release in [RELEASE_C8DE75D, RELEASE_96F8036] {
         let cluster = StoredCluster::start(&release);
         let expand_frame = |frame: Vec<u8>| frame.into_iter().flat_map(|byte| [byte; 128]).collect();
@@ -311,7 +306,6 @@ fn slow_history_files_keep_their_frames() {
 #[ignore = "takes 25 s"]
 fn slow_a_running_room_recovers_after_all_servers_have_changed_their_addresses() {
     test_releases_concurrently(|release| {
-        allow_seat_wait();
         let cluster = StoredCluster::start(&Release { subnet: [release.subnet[0], 1], ..release });
         let path = release.read_room_path("running");
         wait_until("the room has a leader", || cluster.servers[0].call("GET", &path, "").status == 200);

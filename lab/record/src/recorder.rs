@@ -135,8 +135,6 @@ impl Recorder {
         room.prefetch(client.index as usize, depth);
         if expects_frame {
             room.prefetch_for_frame(depth);
-        } else {
-            room.prefetch_for_tick(depth);
         }
     }
 

@@ -208,8 +208,6 @@ impl SourceRun {
 pub(crate) struct Stall {
     pub gap: Interval,
     pub link_outages: Vec<Interval>,
-    /// For a client that gets only the stable prefix, when a player's acknowledgement of the awaited frame arrived.
-    pub acknowledged_us: Option<u64>,
 }
 
 impl Stall {

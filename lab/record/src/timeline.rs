@@ -29,9 +29,6 @@ pub struct Timeline {
     /// pause. Empty if the harness does not know the rooms' servers.
     #[serde(default)]
     pub majority_times_us: BTreeMap<u64, Vec<Range<u64>>>,
-    /// By room id, the times in which a recovery waited for an absent player. Empty if the harness cannot see that.
-    #[serde(default)]
-    pub seat_wait_times_us: BTreeMap<u64, Vec<Range<u64>>>,
 }
 
 impl Timeline {

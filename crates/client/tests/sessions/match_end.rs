@@ -143,16 +143,20 @@ fn a_drain_is_blocked_while_a_paused_match_needs_the_log_even_after_a_restart() 
 }
 
 #[test]
-fn a_log_without_leader_or_client_blocks_a_drain_only_if_it_has_a_committed_entry() {
-    for has_committed_entry in [false, true] {
-        let mut world = if has_committed_entry { World::start_match() } else { World::with_room(SETTINGS, Vec::new()) };
+fn a_log_without_leader_or_client_blocks_a_drain_only_while_a_member_is_silent() {
+    for has_frames in [false, true] {
+        let mut world = if has_frames { World::start_match() } else { World::with_room(SETTINGS, Vec::new()) };
         world.players.clear();
         [1, 2].into_iter().for_each(|index| world.wipe_node(index));
         world.restart_node(0);
+        world.is_running[2] = !has_frames;
         world.run_for_ms(3000);
         begin_drain(&mut world, 0);
         world.run_for_ms(4000);
-        assert_eq!(world.get_node(0).is_drained(), !has_committed_entry, "{}", describe_remainder(&mut world, 0));
+        assert_eq!(world.get_node(0).is_drained(), !has_frames, "{}", describe_remainder(&mut world, 0));
+        world.is_running[2] = true;
+        world.run_for_ms(7000);
+        assert!(world.get_node(0).is_drained(), "{}", describe_remainder(&mut world, 0));
     }
 }
 

@@ -426,9 +426,9 @@ fn relaunch_does_not_restart_the_pause_timeout_of_a_wiped_room() {
         world.is_running[..wiped_count].fill(false);
         world.run_for_ms(200);
         (0..wiped_count).for_each(|index| world.wipe_node(index));
-        // A voter that has not restarted would recover the room with its players.
         (wiped_count..3).for_each(|index| world.restart_node(index));
-        world.is_running.fill(true);
+        // The last log would report the room as lost once both others have answered.
+        world.is_running = [wiped_count == 3, true, true];
         for expected in [SessionState::Joining, SessionState::Failed(SessionError::TimedOut { timeout_ms: 10_000 })] {
             world.run_for_ms(2000);
             world.players.iter_mut().for_each(|player| player.set_link_up(false));

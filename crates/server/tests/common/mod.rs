@@ -1,7 +1,6 @@
 //! Servers in this process, on real sockets and disks. Each has its own loopback IP address and the default ports.
 #![allow(dead_code)]
 
-use std::cell::Cell;
 use std::net::Ipv4Addr;
 use std::path::Path;
 use std::sync::Arc;
@@ -16,19 +15,12 @@ use tokio::sync::mpsc;
 pub const API_KEY: &str = "api-key-for-the-tests";
 pub const CLUSTER_SECRET: &str = "cluster-secret-for-the-tests";
 
-thread_local! {
-    static TIMEOUT: Cell<Duration> = const { Cell::new(Duration::from_secs(30)) };
-}
-
-/// Extends the calling test's timeouts by the time for which a recovery waits for absent players.
-pub fn allow_seat_wait() {
-    TIMEOUT.set(TIMEOUT.get() + Duration::from_secs(21));
-}
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 pub fn wait_until(description: &str, mut is_reached: impl FnMut() -> bool) {
     let start = Instant::now();
     while !is_reached() {
-        assert!(start.elapsed() < TIMEOUT.get(), "timed out waiting until {description}");
+        assert!(start.elapsed() < TIMEOUT, "timed out waiting until {description}");
         std::thread::sleep(Duration::from_millis(4));
     }
 }

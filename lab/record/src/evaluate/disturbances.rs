@@ -9,7 +9,7 @@ use crate::histogram::Histogram;
 use crate::merge::Merge;
 use crate::plan::{BASELINE_US, EventPlan};
 use crate::series::{Interval, LatencySeries};
-use crate::summary::{ClientSummary, MAX_COUNTED_PERIOD_US, MIN_KEPT_STALL_US, Outcome, RoomSummary, Seconds, Stall};
+use crate::summary::{ClientSummary, MAX_COUNTED_PERIOD_US, MIN_KEPT_STALL_US, Outcome, RoomSummary, Seconds};
 use crate::{Expectation, MAX_STALL_US, Role};
 
 /// Latency has recovered once it has stayed normal for this long.
@@ -62,12 +62,12 @@ impl DisturbanceMeter<'_> {
 
     /// Yields each long gap of `client`, after the part of its duration that the service caused.
     fn iter_stalls(&self, client: &ClientSummary) -> impl Iterator<Item = (u64, Interval)> {
-        client.stalls.long.iter().map(|stall| (self.get_service_delay_us(stall), stall.gap))
+        client.stalls.long.iter().map(|stall| (stall.get_duration_us(self.iter_excused_times(stall.gap)), stall.gap))
     }
 
     /// Queued frames can arrive while a room still waits for its players, and absent players observe no pause at all.
     /// So a permitted pause lasts at least until the run of frames that confirms an input sent after the heal.
-    /// A recovery can take one more epoch for each witness, so a client's `gap` across the heal is all pause.
+    /// A recovery can take several attempts, so a client's `gap` across the heal is all pause.
     fn iter_excused_times(&self, gap: Interval) -> impl Iterator<Item = Interval> {
         let pauses = self.windows.faults.iter().filter(|fault| fault.lasts_until_resumption()).map(move |fault| {
             let heal_us = fault.record.get_time().end_us;
@@ -79,24 +79,7 @@ impl DisturbanceMeter<'_> {
                 .fold(heal_us.saturating_add(FAULT_AFTERMATH_US), u64::min);
             Interval::new(fault.window.start_us, fault.window.end_us.max(resumed_us))
         });
-        pauses.chain(self.harness_stalls.iter().chain(&self.windows.seat_waits).copied())
-    }
-
-    /// While a replica is out, only a player's acknowledgement makes a frame stable. A gap over the limit is put down to
-    /// the players' links if the frame followed that within half of the limit. See `journal/stalls-in-seeds.md`.
-    fn get_service_delay_us(&self, stall: &Stall) -> u64 {
-        let duration_us = stall.get_duration_us(self.iter_excused_times(stall.gap));
-        let Some(acknowledged_us) = stall.acknowledged_us.filter(|_| duration_us > self.stall_limit_us) else {
-            return duration_us;
-        };
-        let waits = self.windows.faults.iter().map(|fault| {
-            let time = fault.record.get_time();
-            // The wait for a frame may have begun up to a stall before the fault.
-            let start_us = time.start_us.saturating_sub(self.stall_limit_us);
-            Interval::new(start_us, time.end_us.saturating_add(FAULT_AFTERMATH_US).min(acknowledged_us))
-        });
-        let remaining_us = stall.get_duration_us(self.iter_excused_times(stall.gap).chain(waits));
-        if remaining_us <= self.stall_limit_us / 2 { remaining_us } else { duration_us }
+        pauses.chain(self.harness_stalls.iter().copied())
     }
 
     pub fn measure_fault(&self, fault: &RoomFault, result: &mut DisturbanceResult) {

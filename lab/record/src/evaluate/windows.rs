@@ -45,7 +45,6 @@ pub(super) struct RoomEvent {
 pub(super) struct RoomWindows<'a> {
     pub faults: Vec<RoomFault<'a>>,
     pub events: Vec<RoomEvent>,
-    pub seat_waits: Vec<Interval>,
 }
 
 impl<'a> RoomWindows<'a> {
@@ -60,10 +59,7 @@ impl<'a> RoomWindows<'a> {
                 is_affected: selected_clients().next().is_some(),
             }
         };
-        let wait_times_us = room.get_room_id().and_then(|room_id| timeline.seat_wait_times_us.get(&room_id));
-        let seat_waits =
-            wait_times_us.into_iter().flatten().map(|time_us| Interval::new(time_us.start, time_us.end)).collect();
-        Self { faults, seat_waits, events: plan.events.iter().enumerate().map(locate_event).collect() }
+        Self { faults, events: plan.events.iter().enumerate().map(locate_event).collect() }
     }
 
     pub fn select_fault_windows(&self, predicate: impl Fn(&RoomFault) -> bool) -> impl Iterator<Item = Interval> {
@@ -76,7 +72,7 @@ impl<'a> RoomWindows<'a> {
 
     /// Returns the windows in which a room may stall for longer than a failover takes.
     pub fn select_permitted_pauses(&self) -> impl Iterator<Item = Interval> {
-        self.select_fault_windows(|fault| fault.lasts_until_resumption()).chain(self.seat_waits.iter().copied())
+        self.select_fault_windows(|fault| fault.lasts_until_resumption())
     }
 
     /// Returns the parts of `interval` outside all fault and client event windows.

@@ -1,6 +1,5 @@
 //! The part of the checker that sees every event as it happens.
 
-mod acknowledgements;
 mod attempts;
 mod commands;
 mod history;

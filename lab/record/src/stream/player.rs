@@ -4,7 +4,6 @@ use std::net::SocketAddr;
 
 use framelog_scenario::{Direction, PROBE_PROFILE};
 
-use super::acknowledgements::Acknowledgements;
 use super::attempts::AttemptTracker;
 use super::sent_inputs::SentInput;
 use super::stalls::StallTracker;
@@ -286,16 +285,6 @@ impl PlayerTracker {
 
     pub fn handle_gap(&mut self, now_us: u64, length: u32) {
         self.stalls.handle_gap(self.packet_arrival_us.unwrap_or(now_us).min(self.frames_owed_until_us), length);
-    }
-
-    /// Notes when the awaited `frame` was acknowledged, if this client gets only the stable prefix: a spectator, or a
-    /// session that has superseded another since `restarted_us` and has had no input confirmed.
-    #[inline]
-    pub fn update_acknowledgement(&mut self, frame: u32, restarted_us: u64, acknowledgements: &Acknowledgements) {
-        let has_superseded = restarted_us > 0 || !matches!(self.summary.info.role, Role::Player { .. });
-        let is_witness = !has_superseded
-            || self.summary.confirmed_input_times.is_some_and(|times| times.end_us > restarted_us && self.is_online());
-        self.stalls.set_acknowledged_us((!is_witness).then(|| acknowledgements.find_arrival_us(frame)));
     }
 
     pub fn handle_delayed_arrival(&mut self, now_us: u64, lateness_us: u64) {

@@ -32,8 +32,6 @@ pub(super) struct StallTracker {
     gap_end_length: u32,
     /// Until this time a frame may be the repair of a gap that the link caused.
     repair_end_us: u64,
-    /// `Stall::acknowledged_us` of the current wait.
-    acknowledged_us: Option<u64>,
     stalls: ClientStalls,
 }
 
@@ -106,10 +104,6 @@ impl StallTracker {
         self.end_wait(arrival_us);
     }
 
-    pub fn set_acknowledged_us(&mut self, acknowledged_us: Option<u64>) {
-        self.acknowledged_us = acknowledged_us;
-    }
-
     fn add_directed_outage(&mut self, direction: Direction, outage: Interval) {
         if matches!(direction, Direction::Uplink) && outage.get_duration_us() >= MIN_KEPT_UPLINK_OUTAGE_US {
             self.stalls.uplink_outages.push(outage);
@@ -149,7 +143,7 @@ impl StallTracker {
         let open_losses = open_losses.map(|loss| Interval::new(loss.start_us, loss.end_us + MAX_RESEND_INTERVAL_US));
         let link_outages = self.link_outages.iter().copied().chain(open_losses);
         let link_outages = link_outages.filter(|outage| outage.overlaps(gap)).collect();
-        let stall = Stall { gap, link_outages, acknowledged_us: self.acknowledged_us };
+        let stall = Stall { gap, link_outages };
         match stall.get_duration_us([]) {
             MIN_KEPT_STALL_US.. => self.stalls.long.push(stall),
             duration_us => self.stalls.longest_short_us = self.stalls.longest_short_us.max(duration_us),

@@ -93,12 +93,10 @@ fn new_entries_after_a_gap_end_a_stall_only_if_the_downlink_lost_a_packet() {
 }
 
 #[test]
-fn a_spectator_may_wait_for_an_acknowledgement_only_while_a_server_is_faulty() {
-    for (has_fault, uplink_outage_us, expected) in
-        [(true, 950_000, &[][..]), (false, 950_000, &["stall_max_ms"]), (true, 750_000, &["stall_max_ms"])]
-    {
+fn an_outage_of_the_players_uplinks_excuses_no_stall_of_a_spectator() {
+    for has_fault in [true, false] {
         let (mut run, _) = create_run_with_stalled_spectator();
-        let outage_us = STALL_US.start - 50_000..STALL_US.start + uplink_outage_us;
+        let outage_us = STALL_US.start - 50_000..STALL_US.start + 950_000;
         for step in run.rooms[0].steps.iter_mut().filter(|step| outage_us.contains(&step.time_us)) {
             if matches!(step.event, ClientEvent::PacketSent { .. }) {
                 step.event = create_sent_packet(None);
@@ -107,7 +105,7 @@ fn a_spectator_may_wait_for_an_acknowledgement_only_while_a_server_is_faulty() {
         if has_fault {
             run.add_fault(Expectation::Failover, 15 * SECOND_US..30 * SECOND_US);
         }
-        assert_missed_gates(&run, expected);
+        assert_missed_gates(&run, &["stall_max_ms"]);
     }
 }
 

@@ -194,7 +194,6 @@ fn a_replica_that_moves_back_to_a_former_member_causes_a_takeover() {
     let mut scenario = create_scenario(4, 8, faults);
     let class = &mut scenario.room_classes[0];
     (class.tick_hz, class.spectators, scenario.size.single_machine.spectators_per_room) = (10.0.into(), true, 8);
-    // With only distant players, the checker would attribute a spectator's gap to their acknowledgements.
     scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = Distribution::Uniform { min: 1.0, max: 200.0 };
     assert_metric_at_most(&simulate_scenario(&scenario), "spectator_stall_max_ms", 300.0);
 }

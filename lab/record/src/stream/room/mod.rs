@@ -7,7 +7,6 @@ mod prefetch;
 use std::fmt::Arguments;
 use std::net::SocketAddr;
 
-use super::acknowledgements::Acknowledgements;
 use super::commands::{CommandChecker, SessionCommands};
 use super::history::History;
 use super::player::PlayerTracker;
@@ -50,14 +49,6 @@ struct Client {
     commands: SessionCommands,
 }
 
-impl Client {
-    /// Must precede each event that can end the wait for a frame.
-    #[inline]
-    fn update_acknowledgement(&mut self, acknowledgements: &Acknowledgements) {
-        self.player.update_acknowledgement(self.received_frame_count, self.restarted_us, acknowledgements);
-    }
-}
-
 pub(crate) struct RoomChecker {
     summary: RoomSummary,
     clients: Vec<Client>,
@@ -67,7 +58,6 @@ pub(crate) struct RoomChecker {
     seat_holders: Vec<Option<usize>>,
     history: History,
     sources: SourceTracker,
-    acknowledgements: Acknowledgements,
     /// The first receipts of the newest frames, indexed by frame modulo the length.
     recent_receipts: [Receipt; RECENT_FRAME_COUNT],
     /// For the same frames of a probe room, the seats whose input or marker differs from the previous frame's.
@@ -109,7 +99,6 @@ impl RoomChecker {
             seat_holders: vec![None; summary.info.seat_count],
             history: History::new(&summary.info),
             sources: SourceTracker::default(),
-            acknowledgements: Acknowledgements::default(),
             recent_receipts: [Receipt { frame: u32::MAX, received_us: 0, sent_us: None }; RECENT_FRAME_COUNT],
             recent_change_masks: [0; RECENT_FRAME_COUNT],
             min_stall_us: MIN_STALL_US.max(3 * summary.get_period_us()),
@@ -249,13 +238,6 @@ impl RoomChecker {
                 let destination =
                     if let ClientEvent::PacketSent { destination, .. } = event { Some(destination) } else { None };
                 client.player.handle_packet_sent(now_us, delay_us, destination);
-                if let Some(delay_us) = delay_us
-                    && client.role.get_seat().is_some()
-                    && !client.player.summary.info.is_faulty
-                    && client.player.summary.outcome.is_none()
-                {
-                    self.acknowledgements.record_arrival(client.received_frame_count, now_us + u64::from(delay_us));
-                }
             }
             ClientEvent::PacketReceived { wire_bytes, .. } | ClientEvent::PacketReceivedV1 { wire_bytes } => {
                 samples.downlink_bytes += u64::from(wire_bytes) * u64::from(is_sampled);
@@ -270,7 +252,6 @@ impl RoomChecker {
             ClientEvent::DownlinkDropped => client.player.handle_downlink_drop(now_us),
             ClientEvent::DownlinkHeld { added_us } => client.player.handle_downlink_hold(now_us, added_us),
             ClientEvent::GapDetected { length } => {
-                client.update_acknowledgement(&self.acknowledgements);
                 client.player.handle_gap(now_us, length);
             }
             _ => self.handle_session_event(context, now_us, index, event),
@@ -280,7 +261,6 @@ impl RoomChecker {
     /// Handles the events that are not sent for each frame or packet.
     fn handle_session_event(&mut self, context: &mut StreamContext, now_us: u64, index: usize, event: ClientEvent) {
         let client = &mut self.clients[index];
-        client.update_acknowledgement(&self.acknowledgements);
         let player = &mut client.player;
         match event {
             ClientEvent::Joined { seat } => {
@@ -326,8 +306,6 @@ impl RoomChecker {
             ClientEvent::Selected { event_index } => player.summary.selections.push((event_index, now_us)),
             ClientEvent::Refused { reason } => {
                 player.finish(now_us, Some(Outcome::Refused(reason)));
-                // The service has ignored this session's latest packets. Those of the other players repeat theirs.
-                self.acknowledgements = Acknowledgements::default();
                 if reason == RefusalReason::Kicked {
                     self.check_kick_refusal(context, now_us, index);
                 }
@@ -402,7 +380,6 @@ impl RoomChecker {
         if frame < client.received_frame_count {
             return;
         }
-        client.update_acknowledgement(&self.acknowledgements);
         client.received_frame_count = frame + 1;
         let is_recent = || {
             let next_receipt = self.recent_receipts[(frame as usize + 1) % RECENT_FRAME_COUNT];
@@ -457,7 +434,6 @@ impl RoomChecker {
 
     pub fn finish(mut self, context: &mut StreamContext, now_us: u64) -> RoomSummary {
         self.end_waiting(now_us);
-        self.clients.iter_mut().for_each(|client| client.update_acknowledgement(&self.acknowledgements));
         context.totals.knockout_count += u64::from(self.history.count_knockouts());
         RoomSummary {
             lifetime: Interval::new(self.summary.lifetime.start_us, now_us),

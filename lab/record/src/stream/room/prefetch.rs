@@ -23,16 +23,6 @@ impl RoomChecker {
         }
     }
 
-    /// Prefetches what a sent packet needs in addition.
-    #[inline]
-    pub fn prefetch_for_tick(&self, depth: usize) {
-        match depth {
-            0 => prefetch(&self.acknowledgements),
-            1 => self.acknowledgements.prefetch(),
-            _ => {}
-        }
-    }
-
     /// Prefetches what a received frame needs in addition. If it is new, that is every seat's inputs.
     #[inline]
     pub fn prefetch_for_frame(&self, depth: usize) {
