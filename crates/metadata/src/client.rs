@@ -1,0 +1,221 @@
+//! The part that every server runs: it finds the leader, sends it requests and reports, and follows the member table.
+
+mod member_copy;
+mod request_queue;
+
+use framelog_protocol::ServerId;
+use rand::seq::IteratorRandom;
+
+use self::member_copy::MemberCopy;
+use self::request_queue::RequestQueue;
+use crate::api::{MemberState, Request, RequestError, RequestId, RequestResult, Waits};
+use crate::context::Context;
+use crate::host::Output;
+use crate::identity::ForgottenDisk;
+use crate::ids::LineageId;
+use crate::members::{MemberPage, TableVersion};
+use crate::message::{Leadership, Message, Report, ReportReply};
+use crate::timing::{REPORT_INTERVAL_US, RETRY_INTERVAL_US, SILENCE_TIMEOUT_US, TICK_US, get_backoff_us};
+
+/// Longer lists of an answer to a survey count as all servers.
+const MAX_WAIT_COUNT: usize = 64;
+
+#[derive(Default)]
+pub(crate) struct Client {
+    pub requests: RequestQueue,
+    member_copy: MemberCopy,
+    /// The latest leader of which the server has heard.
+    leader: Option<Leadership>,
+    /// When the first message went out to which the leader has not answered.
+    unanswered_since_us: Option<u64>,
+    next_search_us: u64,
+    search_count: u32,
+    last_report: Option<Report>,
+    reported_us: u64,
+    next_report_us: u64,
+    /// Follows a hang of the disk, or a silence of a leader that others hear.
+    impaired_until_us: u64,
+    survey: (TableVersion, Waits),
+    requested_survey: (TableVersion, u64),
+    requested_sweep: Option<LineageId>,
+    pub is_ready: bool,
+    pub is_draining: bool,
+    pub is_vote_released: bool,
+}
+
+impl Client {
+    fn get_silence_us(&self, now_us: u64) -> u64 {
+        self.unanswered_since_us.map_or(0, |since_us| now_us - since_us)
+    }
+
+    /// Returns the leader, unless it has left a message unanswered for a second.
+    pub fn find_leader(&self, context: &Context) -> Option<Leadership> {
+        let is_current = |leader: &Leadership| leader.epoch >= context.get_view().position.epoch;
+        self.leader.filter(is_current).filter(|_| self.get_silence_us(context.now_us) < REPORT_INTERVAL_US)
+    }
+
+    /// A leader names itself when it begins to serve. It has dropped what was sent to it before.
+    pub fn handle_hint(&mut self, now_us: u64, sender_id: ServerId, leader: Leadership) {
+        if Some(leader) > self.leader || Some(leader) == self.leader && leader.server_id == sender_id {
+            (self.leader, self.unanswered_since_us) = (Some(leader), None);
+            (self.next_report_us, self.search_count) = (0, 0);
+            self.requests.requeue_requests();
+        } else if Some(leader) == self.leader && self.get_silence_us(now_us) >= SILENCE_TIMEOUT_US {
+            // Others hear the leader, so this server is of no use as a voter.
+            self.impaired_until_us = now_us + SILENCE_TIMEOUT_US;
+        }
+    }
+
+    pub fn handle_results(
+        &mut self,
+        context: &mut Context,
+        sender_id: ServerId,
+        results: Vec<(RequestId, RequestResult)>,
+    ) {
+        self.record_answer(sender_id);
+        for (request_id, result) in results {
+            if let Some(Request::FinishSweep { lineage_id }) = self.requests.handle_result(context, request_id, result)
+            {
+                // A delayed report of an earlier disk can make the sweep due again.
+                self.requested_sweep.take_if(|requested_id| *requested_id == lineage_id);
+            }
+        }
+    }
+
+    fn record_answer(&mut self, sender_id: ServerId) {
+        if self.leader.is_some_and(|leader| leader.server_id == sender_id) {
+            (self.unanswered_since_us, self.search_count) = (None, 0);
+        }
+    }
+
+    pub fn answer_survey(&mut self, version: TableVersion, mut waits: Waits) {
+        if waits.server_ids.len() + waits.zones.len() > MAX_WAIT_COUNT {
+            waits = Waits { includes_all_servers: true, ..Waits::default() };
+        }
+        self.survey = (version, waits);
+    }
+
+    pub fn handle_member_page(&mut self, context: &mut Context, sender_id: ServerId, page: MemberPage) {
+        if self.find_leader(context).is_none() && context.members.len() == 0 {
+            self.member_copy.apply_page(context, &page);
+            if page.has_more {
+                context.send_message(sender_id, Message::ReadMembers(self.member_copy.get_version(context)));
+            }
+        }
+    }
+
+    /// A new disk gets the member table from any server, because a recovery may need it before there is a leader.
+    pub fn request_members(&self, context: &mut Context, server_id: ServerId) {
+        if self.find_leader(context).is_none() && context.members.len() == 0 {
+            context.send_message(server_id, Message::ReadMembers(self.member_copy.get_version(context)));
+        }
+    }
+
+    pub fn handle_report_reply(&mut self, context: &mut Context, reply: ReportReply) {
+        reply.view.iter().for_each(|view| context.observe_view(view));
+        if Some(reply.leader) < self.leader || reply.boot_id != context.config.boot_id {
+            return;
+        }
+        self.leader = Some(reply.leader);
+        self.record_answer(reply.leader.server_id);
+        self.next_report_us = self.next_report_us.max(self.reported_us + REPORT_INTERVAL_US);
+        self.is_ready |= reply.is_ready;
+        self.is_vote_released |= reply.is_vote_released;
+        self.member_copy.apply_page(context, &reply.members);
+        if reply.members.has_more {
+            self.next_report_us = 0;
+            return;
+        }
+        if let Some(lineage_id) = reply.due_sweep.filter(|_| reply.due_sweep != self.requested_sweep) {
+            self.requested_sweep = Some(lineage_id);
+            context.outputs.push(Output::SweepRequested(lineage_id));
+        }
+        let (version, (requested_version, requested_us)) = (context.members.get_version(), self.requested_survey);
+        if reply.has_starting_servers
+            && (version != requested_version || context.now_us >= requested_us + REPORT_INTERVAL_US / 2)
+        {
+            self.requested_survey = (version, context.now_us);
+            context.outputs.push(Output::SurveyRequested(version));
+        }
+    }
+
+    fn build_report(&self, context: &Context) -> Report {
+        let identity = context.get_identity();
+        let is_unlisted = |&(server_id, disk_id): &ForgottenDisk| {
+            let info = context.members.get_row(server_id).map(|row| row.info);
+            info.is_some_and(|info| info.disk_id == disk_id && info.state != MemberState::Forgotten)
+        };
+        Report {
+            peer: context.get_peer(),
+            promise: identity.promise,
+            view_position: identity.view.position,
+            member_version: self.member_copy.get_version(context),
+            is_ready: self.is_ready,
+            is_draining: self.is_draining,
+            is_impaired: context.now_us < self.impaired_until_us,
+            survey: self.survey.clone(),
+            forgotten_disks: identity
+                .forgotten_disks
+                .iter()
+                .copied()
+                .filter(is_unlisted)
+                .take(MAX_WAIT_COUNT)
+                .collect(),
+        }
+    }
+
+    /// Reports once a second, and sooner if something has changed on which the leader acts.
+    fn send_report(&mut self, context: &mut Context, leader_id: ServerId) {
+        let report = self.build_report(context);
+        let has_changed = self.last_report.as_ref().is_none_or(|last| {
+            let Report { view_position, member_version, is_ready, .. } = report;
+            report != Report { view_position, member_version, is_ready, ..last.clone() }
+        });
+        if context.now_us >= self.next_report_us
+            || has_changed && context.now_us >= self.reported_us + RETRY_INTERVAL_US
+        {
+            let silence_us = self.get_silence_us(context.now_us);
+            // The reply puts this off to the regular interval.
+            self.next_report_us = context.now_us + silence_us.clamp(3 * RETRY_INTERVAL_US, REPORT_INTERVAL_US);
+            (self.last_report, self.reported_us) = (Some(report.clone()), context.now_us);
+            self.unanswered_since_us.get_or_insert(context.now_us);
+            context.send_message(leader_id, Message::Report(report));
+        }
+    }
+
+    /// Asks a random voter, and every third time a random member, in case all known voters are gone.
+    fn search_leader(&mut self, context: &mut Context) {
+        let is_silent = self.get_silence_us(context.now_us) >= 2 * RETRY_INTERVAL_US;
+        if !(is_silent || self.find_leader(context).is_none()) || context.now_us < self.next_search_us {
+            return;
+        }
+        let voter_ids = Vec::from_iter(context.get_view().configuration.iter_voters().map(|voter| voter.server_id));
+        let member_ids = context.members.iter_recent_server_ids().filter(|_| self.search_count % 3 == 2);
+        let target_id =
+            member_ids.choose(&mut context.random).or_else(|| voter_ids.into_iter().choose(&mut context.random));
+        self.next_search_us = context.draw_deadline_us(get_backoff_us(2 * TICK_US, self.search_count));
+        self.search_count += 1;
+        target_id.into_iter().for_each(|server_id| context.send_message(server_id, Message::FindLeader));
+    }
+
+    pub fn run_tick(&mut self, context: &mut Context, get_error: impl Fn(&Context) -> RequestError) {
+        if context.writer.get_sync_delay_us(context.now_us) >= SILENCE_TIMEOUT_US {
+            self.impaired_until_us = context.now_us + SILENCE_TIMEOUT_US;
+        }
+        self.requests.expire_requests(context, get_error);
+    }
+
+    pub fn poll(&mut self, context: &mut Context, has_ticked: bool) {
+        if has_ticked {
+            self.search_leader(context);
+        }
+        if let Some(leader) = self.leader.filter(|_| has_ticked || self.next_report_us == 0) {
+            self.send_report(context, leader.server_id);
+        }
+        if let Some(leader) = self.find_leader(context)
+            && self.requests.send_requests(context, leader.server_id)
+        {
+            self.unanswered_since_us.get_or_insert(context.now_us);
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! How a server gets its cluster id. `tests/models/founding.rs` checks these rules.
+//!
+//! The lowest seed proposes a record once every seed has answered as empty. Each disk accepts one record, and it becomes
+//! active once every seed has stored it. So a second cluster forms only if every seed has lost its disk.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::SocketAddr;
+
+use framelog_protocol::ServerId;
+
+use crate::configuration::{Configuration, View};
+use crate::context::Context;
+use crate::host::{Destination, Seeds};
+use crate::identity::{Affiliation, FoundingRecord};
+use crate::ids::{ClusterId, Epoch, LineageId, Position};
+use crate::log::{Snapshot, SnapshotHeader};
+use crate::message::{Greeting, Message};
+use crate::registry::Registry;
+use crate::timing::{REPORT_INTERVAL_US, RETRY_INTERVAL_US, SILENCE_TIMEOUT_US};
+use crate::voter::Voter;
+
+const FOUNDER_COUNT: usize = 3;
+/// How many of its seeds a greeting names, so that the last server of a chain finds the first.
+const MAX_RELAYED_SEED_COUNT: usize = 4;
+
+#[derive(Default)]
+pub(crate) struct Founding {
+    /// `None` until the host has resolved them.
+    seeds: Option<Seeds>,
+    /// The seeds of seeds.
+    relayed_addresses: BTreeSet<SocketAddr>,
+    /// The server that has answered at each seed address.
+    seed_ids: BTreeMap<SocketAddr, ServerId>,
+    /// The servers that have this one as a seed.
+    greeter_ids: BTreeSet<ServerId>,
+    /// The latest greeting of each server, and when it came.
+    greetings: BTreeMap<ServerId, (Greeting, u64)>,
+    first_greeting_us: Option<u64>,
+    greeted_us: u64,
+    next_greeting_us: u64,
+    /// Since when a founding has been possible.
+    eligible_since_us: Option<u64>,
+    foreign_cluster_id: Option<ClusterId>,
+}
+
+fn build_first_view(record: &FoundingRecord) -> View {
+    let position = Position { epoch: Epoch::FIRST, term: Position::FIRST_TERM, index: 1 };
+    View { position, configuration: Configuration::from_voters(record.voters.clone()) }
+}
+
+impl Founding {
+    pub fn set_seeds(&mut self, seeds: Seeds) {
+        if self.seeds.as_ref() != Some(&seeds) {
+            (self.seeds, self.next_greeting_us) = (Some(seeds), 0);
+            self.relayed_addresses.clear();
+        }
+    }
+
+    fn iter_seed_addresses(&self) -> impl Iterator<Item = &SocketAddr> {
+        self.seeds.iter().flat_map(|seeds| &seeds.addresses).chain(&self.relayed_addresses)
+    }
+
+    /// A server may leave itself out of its seeds, so it is also a seed if one of its own has it as one.
+    fn is_seed(&self) -> bool {
+        self.seeds.as_ref().is_some_and(|seeds| *seeds == Seeds::default())
+            || self.seed_ids.values().any(|server_id| self.greeter_ids.contains(server_id))
+    }
+
+    fn send_greeting(&self, context: &mut Context, address: SocketAddr, seed_address: SocketAddr, is_reply: bool) {
+        let greeting = Greeting {
+            seed_address,
+            is_reply,
+            peer: context.get_peer(),
+            has_earlier_data: context.config.has_earlier_data,
+            affiliation: context.get_identity().affiliation.clone(),
+            view: context.get_view().clone(),
+            seed_addresses: self.iter_seed_addresses().take(MAX_RELAYED_SEED_COUNT).copied().collect(),
+        };
+        context.send_when_synced(Destination::Address(address), Message::Greeting(greeting));
+    }
+
+    pub fn handle_greeting(
+        &mut self,
+        context: &mut Context,
+        voter: &mut Voter,
+        source: SocketAddr,
+        greeting: Greeting,
+    ) {
+        let server_id = greeting.peer.server_id;
+        match (context.get_identity().get_cluster_id(), &greeting.affiliation) {
+            (Some(own_id), Affiliation::Active(cluster_id)) if own_id != *cluster_id => {
+                if self.foreign_cluster_id.replace(*cluster_id) != Some(*cluster_id) {
+                    tracing::warn!(%source, %cluster_id, %own_id, "ignoring a server of another cluster, which is a seed or has this one as a seed");
+                }
+            }
+            (Some(_), Affiliation::Active(_)) => context.observe_view(&greeting.view),
+            (Some(_), _) => {}
+            (None, _) => self.record_greeting(context, voter, &greeting),
+        }
+        // A member that knows the same view needs no answer.
+        let is_news =
+            !matches!(greeting.affiliation, Affiliation::Active(_)) || context.get_view().is_later_than(&greeting.view);
+        if !greeting.is_reply && is_news {
+            self.send_greeting(context, source, greeting.seed_address, true);
+        }
+        if context.get_identity().get_cluster_id().is_none() {
+            self.greetings.insert(server_id, (greeting, context.now_us));
+        }
+    }
+
+    fn record_greeting(&mut self, context: &mut Context, voter: &mut Voter, greeting: &Greeting) {
+        let is_from_seed =
+            greeting.is_reply && self.iter_seed_addresses().any(|address| *address == greeting.seed_address);
+        if is_from_seed {
+            self.seed_ids.insert(greeting.seed_address, greeting.peer.server_id);
+            let known = BTreeSet::from_iter(self.iter_seed_addresses().copied());
+            self.relayed_addresses.extend(greeting.seed_addresses.iter().filter(|address| !known.contains(address)));
+        } else if !greeting.is_reply {
+            self.greeter_ids.insert(greeting.peer.server_id);
+        }
+        // The server may have the address of another cluster's former seed, so its own seeds answer first.
+        let has_asked_seeds = self
+            .first_greeting_us
+            .is_some_and(|first_us| context.now_us >= first_us + context.config.founding_delay_us / 4);
+        if !(is_from_seed || self.is_seed() && has_asked_seeds) {
+            return;
+        }
+        match &greeting.affiliation {
+            Affiliation::Active(cluster_id) => self.activate_cluster(context, voter, *cluster_id, &greeting.view),
+            Affiliation::Accepted(_) if context.get_identity().affiliation == Affiliation::Empty => {
+                context.update_identity(|identity| identity.affiliation = greeting.affiliation.clone());
+                self.next_greeting_us = 0;
+            }
+            _ => {}
+        }
+    }
+
+    fn activate_cluster(&mut self, context: &mut Context, voter: &mut Voter, cluster_id: ClusterId, view: &View) {
+        let previous = context.get_identity().affiliation.clone();
+        context.update_identity(|identity| identity.affiliation = Affiliation::Active(cluster_id));
+        context.observe_view(view);
+        tracing::info!(%cluster_id, "joined a cluster");
+        *self = Self { seeds: self.seeds.take(), ..Self::default() };
+        if let Affiliation::Accepted(record) = previous
+            && record.cluster_id == cluster_id
+            && record.voters.contains(&context.get_peer())
+        {
+            let (view, registry) =
+                (build_first_view(&record), Registry::found(LineageId(cluster_id.0), &record.imported_servers));
+            voter.start_epoch(context, Snapshot { header: SnapshotHeader { position: view.position, view }, registry });
+        }
+    }
+
+    /// Returns whether this server is the lowest seed, and every other has answered with `affiliation`.
+    fn has_all_seeds(&self, own_id: ServerId, affiliation: &Affiliation) -> bool {
+        let has_agreed = |server_id: &ServerId| {
+            let is_agreeing = |(greeting, _): &(Greeting, u64)| greeting.affiliation == *affiliation;
+            *server_id == own_id || *server_id > own_id && self.greetings.get(server_id).is_some_and(is_agreeing)
+        };
+        self.is_seed()
+            && self.seeds.as_ref().is_some_and(|seeds| !seeds.has_unresolved_name)
+            && self.iter_seed_addresses().all(|address| self.seed_ids.get(address).is_some_and(has_agreed))
+    }
+
+    /// Returns `None` unless three servers are present for which `predicate` holds.
+    fn draw_record(&self, context: &mut Context, predicate: impl Fn(&Greeting) -> bool) -> Option<FoundingRecord> {
+        let own_peer = context.get_peer();
+        let greetings = self.greetings.values().map(|(greeting, _)| greeting);
+        let others = Vec::from_iter(
+            greetings.filter(|greeting| greeting.peer.server_id != own_peer.server_id && predicate(greeting)),
+        );
+        let is_seed = |greeting: &&&Greeting| self.seed_ids.values().any(|id| *id == greeting.peer.server_id);
+        let mut voters = vec![own_peer];
+        while voters.len() < FOUNDER_COUNT {
+            let get_rank = |greeting: &&&Greeting| {
+                (voters.iter().any(|voter| voter.zone == greeting.peer.zone), !is_seed(greeting))
+            };
+            voters.push(others.iter().filter(|greeting| !voters.contains(&greeting.peer)).min_by_key(get_rank)?.peer);
+        }
+        let first_importer = others.iter().find(|greeting| greeting.has_earlier_data);
+        let importers =
+            others.iter().filter(is_seed).chain(first_importer).map(|greeting| &greeting.peer).chain(&voters);
+        let importers = importers.filter(|_| context.config.has_earlier_data || first_importer.is_some());
+        let imported_servers =
+            BTreeSet::from_iter(importers.map(|peer| (peer.server_id, peer.zone))).into_iter().collect();
+        Some(FoundingRecord { cluster_id: ClusterId::draw(&mut context.random), voters, imported_servers })
+    }
+
+    fn activate_record(&mut self, context: &mut Context, voter: &mut Voter, record: FoundingRecord) {
+        let (cluster_id, view) = (record.cluster_id, build_first_view(&record));
+        context.update_identity(|identity| identity.affiliation = Affiliation::Accepted(record));
+        self.activate_cluster(context, voter, cluster_id, &view);
+    }
+
+    /// Founds a cluster with the servers that have answered. Only an operator can know that the other seeds are gone.
+    pub fn force_founding(&mut self, context: &mut Context, voter: &mut Voter) {
+        if let Some(record) =
+            self.draw_record(context, |greeting| !matches!(greeting.affiliation, Affiliation::Active(_)))
+        {
+            self.activate_record(context, voter, record);
+        }
+    }
+
+    fn advance_founding(&mut self, context: &mut Context, voter: &mut Voter) {
+        self.greetings.retain(|_, (_, received_us)| context.now_us < *received_us + SILENCE_TIMEOUT_US);
+        let affiliation = context.get_identity().affiliation.clone();
+        let has_all_seeds =
+            context.config.may_found_cluster && self.has_all_seeds(context.config.server_id, &affiliation);
+        let draft =
+            has_all_seeds.then(|| self.draw_record(context, |greeting| greeting.affiliation == affiliation)).flatten();
+        let eligible_since_us = self.eligible_since_us.unwrap_or(context.now_us);
+        self.eligible_since_us = draft.as_ref().map(|_| eligible_since_us);
+        match (draft, affiliation) {
+            (Some(_), Affiliation::Accepted(record)) => self.activate_record(context, voter, record),
+            (Some(record), _) if context.now_us >= eligible_since_us + context.config.founding_delay_us => {
+                context.update_identity(|identity| identity.affiliation = Affiliation::Accepted(record));
+                self.next_greeting_us = 0;
+            }
+            _ => {}
+        }
+    }
+
+    /// A member keeps greeting its seeds, so that one with an empty disk joins and founds nothing. `is_urgent` holds for
+    /// the voters and the servers without a leader. All others together greet ten times a second.
+    pub fn run_tick(&mut self, context: &mut Context, voter: &mut Voter, is_urgent: bool) {
+        let interval_us = match context.get_identity().get_cluster_id() {
+            Some(_) if is_urgent => REPORT_INTERVAL_US,
+            Some(_) => REPORT_INTERVAL_US.max(context.members.len() as u64 * RETRY_INTERVAL_US),
+            None => {
+                self.advance_founding(context, voter);
+                // A server that has waited for long may be one of thousands.
+                let waited_us = self.first_greeting_us.map_or(0, |first_us| context.now_us - first_us);
+                (waited_us / 16).clamp(RETRY_INTERVAL_US, REPORT_INTERVAL_US)
+            }
+        };
+        if self.seeds.is_some() && context.now_us >= self.next_greeting_us.min(self.greeted_us + 2 * interval_us) {
+            self.first_greeting_us.get_or_insert(context.now_us);
+            (self.greeted_us, self.next_greeting_us) = (context.now_us, context.draw_deadline_us(interval_us));
+            self.iter_seed_addresses().for_each(|address| self.send_greeting(context, *address, *address, false));
+        }
+    }
+}

@@ -1,0 +1,54 @@
+//! What a server must remember about itself.
+
+use framelog_protocol::{BootId, ServerId, Zone};
+use serde::{Deserialize, Serialize};
+
+use crate::configuration::{Peer, View};
+use crate::ids::{ClusterId, DiskId, Epoch, RunId};
+
+/// All that the first state of a cluster depends on.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct FoundingRecord {
+    pub cluster_id: ClusterId,
+    pub voters: Vec<Peer>,
+    /// Empty unless a founder has data of an earlier release.
+    pub imported_servers: Vec<(ServerId, Zone)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Affiliation {
+    #[default]
+    Empty,
+    /// The disk accepts no other record.
+    Accepted(FoundingRecord),
+    /// Final.
+    Active(ClusterId),
+}
+
+pub(crate) type ForgottenDisk = (ServerId, DiskId);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Identity {
+    pub disk_id: DiskId,
+    pub run_id: RunId,
+    /// The latest boot of the run.
+    pub boot_id: BootId,
+    /// The disk is known to have lost writes, and has not been made a voter since.
+    pub is_outdated: bool,
+    pub affiliation: Affiliation,
+    /// The server takes part in no lower epoch.
+    pub promise: Epoch,
+    /// The latest configuration that is known to be committed.
+    pub view: View,
+    pub forgotten_disks: Vec<ForgottenDisk>,
+}
+
+impl Identity {
+    pub fn get_cluster_id(&self) -> Option<ClusterId> {
+        if let Affiliation::Active(cluster_id) = self.affiliation { Some(cluster_id) } else { None }
+    }
+
+    pub fn is_forgotten(&self, server_id: ServerId, disk_id: DiskId) -> bool {
+        self.forgotten_disks.contains(&(server_id, disk_id))
+    }
+}

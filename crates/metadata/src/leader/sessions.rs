@@ -1,0 +1,186 @@
+//! What the leader knows from the servers' reports: who has failed, who may vote and who is ready.
+//!
+//! A server is ready once every running server has answered a survey with a member table that shows the server's boot and the
+//! latest failure, and none of the answers names it. That takes two messages a second for each server, however many start.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use framelog_protocol::{BootId, ServerId};
+
+use super::voter_plan::{Candidate, Fitness};
+use crate::api::{MemberInfo, MemberState};
+use crate::configuration::Peer;
+use crate::context::Context;
+use crate::ids::Epoch;
+use crate::members::{MemberRow, SweepState};
+use crate::message::{Leadership, Message, Report, ReportReply};
+use crate::registry::{Command, Registry};
+use crate::replica::Replica;
+use crate::timing::{LOSS_TIMEOUT_US, SILENCE_TIMEOUT_US};
+
+struct Session {
+    boot_id: BootId,
+    report: Report,
+    reported_us: u64,
+    is_ready: bool,
+    is_vote_released: bool,
+}
+
+#[derive(Default)]
+pub(super) struct Sessions {
+    sessions: BTreeMap<ServerId, Session>,
+    started_us: u64,
+    has_starting_servers: bool,
+    pub max_promise: Epoch,
+}
+
+impl Sessions {
+    pub fn new(started_us: u64) -> Self {
+        Self { started_us, ..Self::default() }
+    }
+
+    /// Returns the command that brings the member table in line with the report.
+    pub fn record_report(
+        &mut self,
+        context: &mut Context,
+        registry: &Registry,
+        boot_id: BootId,
+        report: Report,
+    ) -> Option<Command> {
+        let Peer { server_id, zone, disk_id, .. } = report.peer;
+        context.forget_disks(report.forgotten_disks.iter().copied());
+        self.has_starting_servers |= !report.is_ready && !report.is_draining;
+        let previous = self.sessions.get(&server_id).filter(|session| session.boot_id == boot_id);
+        let is_ready = report.is_ready || previous.is_some_and(|session| session.is_ready);
+        let is_vote_released = previous.is_some_and(|session| session.is_vote_released);
+        self.sessions
+            .insert(server_id, Session { boot_id, report, reported_us: context.now_us, is_ready, is_vote_released });
+
+        let info = MemberInfo { server_id, zone, disk_id, boot_id, state: MemberState::Running };
+        let registered = registry.members.get_row(server_id).map(|row| row.info);
+        let has_left = registered == Some(MemberInfo { state: MemberState::Left, ..info });
+        (registered != Some(info) && !has_left).then_some(Command::RegisterMember(info))
+    }
+
+    pub fn send_reply(&self, context: &mut Context, registry: &Registry, leader: Leadership, server_id: ServerId) {
+        let Some(session) = self.sessions.get(&server_id) else { return };
+        let view = context.get_view();
+        let row = registry.members.get_row(server_id).filter(|row| row.info.boot_id == session.boot_id);
+        let reply = ReportReply {
+            boot_id: session.boot_id,
+            leader,
+            view: (view.position.get_commit_order() > session.report.view_position.get_commit_order())
+                .then(|| view.clone()),
+            members: registry.members.read_page(session.report.member_version),
+            due_sweep: row.filter(|row| row.sweep_state != SweepState::Done).map(|_| registry.get_lineage_id()),
+            has_starting_servers: self.has_starting_servers,
+            is_ready: session.is_ready,
+            is_vote_released: session.is_vote_released,
+        };
+        context.send_message(server_id, Message::ReportReply(reply));
+    }
+
+    fn get_silence_us(&self, now_us: u64, server_id: ServerId) -> u64 {
+        now_us - self.sessions.get(&server_id).map_or(self.started_us, |session| session.reported_us)
+    }
+
+    /// Returns the session of the boot that `row` lists as running.
+    fn find_session(&self, now_us: u64, row: &MemberRow) -> Option<&Session> {
+        let session = self.sessions.get(&row.info.server_id).filter(|session| session.boot_id == row.info.boot_id)?;
+        (row.info.state == MemberState::Running && now_us < session.reported_us + SILENCE_TIMEOUT_US).then_some(session)
+    }
+
+    /// Returns the commands for the members that have fallen silent or were forgotten.
+    pub fn detect_failures(&mut self, context: &Context, registry: &Registry) -> Vec<(ServerId, Command)> {
+        let now_us = context.now_us;
+        self.sessions.retain(|_, session| now_us < session.reported_us + LOSS_TIMEOUT_US + SILENCE_TIMEOUT_US);
+        let detect_failure = |row: &MemberRow| {
+            let MemberInfo { server_id, boot_id, disk_id, .. } = row.info;
+            let state = match (row.info.state, self.get_silence_us(now_us, server_id)) {
+                (MemberState::Forgotten, _) => return None,
+                _ if context.get_identity().is_forgotten(server_id, disk_id) => {
+                    return Some((server_id, Command::ForgetDisk { server_id, disk_id }));
+                }
+                (MemberState::Running, SILENCE_TIMEOUT_US..) => MemberState::Down,
+                (MemberState::Down, LOSS_TIMEOUT_US..) => MemberState::Lost,
+                _ => return None,
+            };
+            Some((server_id, Command::SetMemberState { server_id, boot_id, state }))
+        };
+        registry.members.iter_rows().filter_map(detect_failure).collect()
+    }
+
+    /// Returns `None` until every running member has reported or failed.
+    pub fn list_candidates(&mut self, now_us: u64, replica: &Replica) -> Option<Vec<Candidate>> {
+        let (members, epoch) = (&replica.state.registry.members, replica.get_applied_position().epoch);
+        let (mut candidates, mut max_promise) = (BTreeMap::new(), epoch);
+        for row in members.iter_rows().filter(|row| row.info.state == MemberState::Running) {
+            let report = &self.find_session(now_us, row)?.report;
+            max_promise = max_promise.max(report.promise);
+            if !report.is_impaired && report.promise <= epoch {
+                let fitness = if report.is_draining { Fitness::Draining } else { Fitness::Healthy };
+                candidates.insert(row.info.server_id, Candidate { peer: report.peer, fitness });
+            }
+        }
+        self.max_promise = max_promise;
+        for &peer in &replica.get_configuration().voters {
+            let silence_us = self.get_silence_us(now_us, peer.server_id);
+            match members.get_row(peer.server_id).map(|row| row.info.state) {
+                // A founder may not have registered yet.
+                None if silence_us < SILENCE_TIMEOUT_US => return None,
+                Some(MemberState::Forgotten) => {}
+                _ if silence_us >= LOSS_TIMEOUT_US => {}
+                _ => {
+                    _ = candidates
+                        .entry(peer.server_id)
+                        .or_insert(Candidate { peer, fitness: Fitness::Failed { silence_us } })
+                }
+            }
+        }
+        Some(candidates.into_values().collect())
+    }
+
+    /// Returns the servers that have become ready or may exit. `is_settled` says that the voters are as planned.
+    pub fn update_verdicts(&mut self, now_us: u64, replica: &Replica, is_settled: bool) -> BTreeSet<ServerId> {
+        let ready_server_ids =
+            if self.has_starting_servers && is_settled { self.list_ready_servers(now_us, replica) } else { Vec::new() };
+        let mut changed_server_ids = BTreeSet::from_iter(ready_server_ids);
+        self.has_starting_servers = false;
+        for (server_id, session) in &mut self.sessions {
+            session.is_ready |= changed_server_ids.contains(server_id);
+            let is_running = now_us < session.reported_us + SILENCE_TIMEOUT_US;
+            self.has_starting_servers |= is_running && !session.is_ready && !session.report.is_draining;
+            if session.report.is_draining && !session.is_vote_released {
+                // A proposed change may be about to give the server a vote.
+                let has_no_vote =
+                    replica.can_change_configuration() && !replica.get_configuration().has_voter_on(*server_id);
+                session.is_vote_released = is_settled || has_no_vote;
+                changed_server_ids.extend(session.is_vote_released.then_some(*server_id));
+            }
+        }
+        changed_server_ids
+    }
+
+    fn list_ready_servers(&self, now_us: u64, replica: &Replica) -> Vec<ServerId> {
+        let registry = &replica.state.registry;
+        let (mut surveyed_version, mut server_ids, mut zones) = (u64::MAX, BTreeSet::new(), BTreeSet::new());
+        let mut starting_rows = Vec::<&MemberRow>::new();
+        for row in registry.members.iter_rows().filter(|row| row.info.state == MemberState::Running) {
+            let Some(session) = self.find_session(now_us, row) else { return Vec::new() };
+            let (version, waits) = &session.report.survey;
+            if version.table_id != registry.members.table_id || waits.includes_all_servers {
+                return Vec::new();
+            }
+            surveyed_version = surveyed_version.min(version.version);
+            server_ids.extend(waits.server_ids.iter().copied());
+            zones.extend(waits.zones.iter().copied());
+            starting_rows.extend((!session.is_ready && row.sweep_state == SweepState::Done).then_some(row));
+        }
+        starting_rows.retain(|row| {
+            row.version.max(registry.get_failure_version()) <= surveyed_version
+                && !server_ids.contains(&row.info.server_id)
+                && !zones.contains(&row.info.zone)
+        });
+        starting_rows.into_iter().map(|row| row.info.server_id).collect()
+    }
+}

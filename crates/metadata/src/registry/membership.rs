@@ -1,0 +1,129 @@
+//! Changes of the member table, and the progress of a sweep.
+
+use framelog_protocol::{BootId, ServerId, Zone};
+
+use super::Registry;
+use super::paged_map::PagedMap;
+use crate::api::{MemberInfo, MemberState, RequestError};
+use crate::ids::{DiskId, LineageId, TableId};
+use crate::members::{MemberRow, MemberTable, SweepState};
+
+impl Registry {
+    /// Returns the state of a new cluster, which imports the rooms of `imported_servers`.
+    pub fn found(lineage_id: LineageId, imported_servers: &[(ServerId, Zone)]) -> Self {
+        let mut registry = Self::default();
+        registry.start_sweep(lineage_id, &MemberTable::default());
+        registry.header.is_import = true;
+        imported_servers.iter().for_each(|&(server_id, zone)| registry.await_server(server_id, zone));
+        registry
+    }
+
+    /// Starts a lineage after commits may have been lost. `members` is the latest known table.
+    pub fn start_sweep(&mut self, lineage_id: LineageId, members: &MemberTable) {
+        if self.get_lineage_id() != LineageId::default() {
+            self.header.ancestors.push((self.get_lineage_id(), self.feed.header.next_sequence));
+        }
+        self.header.ids.start_lineage(lineage_id);
+        self.header.is_import &= self.is_sweeping();
+        self.header.failure_version = 0;
+        let reset_row = |row: &MemberRow| {
+            // A server that was lost before has no room that is younger than the table.
+            let is_recent = matches!(row.info.state, MemberState::Running | MemberState::Down);
+            let is_awaited = is_recent || row.sweep_state == SweepState::Awaited;
+            MemberRow { sweep_state: if is_awaited { SweepState::Awaited } else { SweepState::Due }, ..*row }
+        };
+        self.members = MemberTable::from_rows(TableId(lineage_id.0), members.iter_rows().map(reset_row));
+    }
+
+    pub(super) fn is_sweeping(&self) -> bool {
+        self.members.iter_awaited_members().next().is_some()
+    }
+
+    /// Fails while a room may exist of which no server that has finished the sweep has a copy.
+    pub(super) fn check_keys_are_complete(&self) -> Result<(), RequestError> {
+        if !self.is_sweeping() || !self.header.is_import && self.members.awaits_one_failure_domain() {
+            return Ok(());
+        }
+        Err(RequestError::Sweeping { awaited_servers: self.members.list_awaited_servers() })
+    }
+
+    /// Like [`Self::check_keys_are_complete`], and also fails until the awaited servers are lost.
+    pub(super) fn check_rooms_are_complete(&self) -> Result<(), RequestError> {
+        if self.members.iter_awaited_members().all(|info| info.state == MemberState::Lost) {
+            return self.check_keys_are_complete();
+        }
+        Err(RequestError::Sweeping { awaited_servers: self.members.list_awaited_servers() })
+    }
+
+    pub(super) fn register_member(&mut self, info: MemberInfo) {
+        self.members.add_server(info.server_id, info.zone);
+        self.members.update_row(info.server_id, |row| {
+            let has_left = row.info.state == MemberState::Left && row.info.boot_id == info.boot_id;
+            if has_left || row.forgotten_disk_id == Some(info.disk_id) {
+                return;
+            }
+            if row.info.disk_id != info.disk_id && row.sweep_state == SweepState::Done {
+                row.sweep_state = SweepState::Due;
+            }
+            row.info = info;
+        });
+    }
+
+    pub(super) fn set_member_state(&mut self, server_id: ServerId, boot_id: BootId, state: MemberState) {
+        let Some(&MemberRow { info, sweep_state, .. }) = self.members.get_row(server_id) else { return };
+        if info.boot_id != boot_id || matches!(info.state, MemberState::Left | MemberState::Forgotten) {
+            return;
+        }
+        self.members.update_row(server_id, |row| row.info.state = state);
+        if info.state == MemberState::Running {
+            self.header.failure_version = self.members.get_version().version;
+        }
+        if state == MemberState::Left && sweep_state == SweepState::Awaited {
+            // A drain follows the server's sweep, and leaves it no room.
+            self.finish_sweep(server_id, self.get_lineage_id());
+        }
+        self.members.prune_left_rows();
+    }
+
+    pub(super) fn forget_disk(&mut self, server_id: ServerId, disk_id: DiskId) {
+        if self.members.get_row(server_id).is_some_and(|row| row.info.disk_id == disk_id) {
+            self.members.update_row(server_id, |row| {
+                row.info.state = MemberState::Forgotten;
+                row.forgotten_disk_id = Some(disk_id).filter(|id| *id != DiskId::default());
+            });
+            self.header.failure_version = self.members.get_version().version;
+            self.finish_sweep(server_id, self.get_lineage_id());
+        }
+    }
+
+    /// A sweep that has ended stays so.
+    pub(super) fn expect_servers(&mut self, servers: &[(ServerId, Zone)]) {
+        if self.is_sweeping() {
+            servers.iter().for_each(|&(server_id, zone)| self.await_server(server_id, zone));
+        }
+    }
+
+    pub fn await_server(&mut self, server_id: ServerId, zone: Zone) {
+        self.members.add_server(server_id, zone);
+        self.members.update_row(server_id, |row| {
+            if row.sweep_state == SweepState::Due && row.info.state != MemberState::Left {
+                row.sweep_state = SweepState::Awaited;
+            }
+        });
+    }
+
+    pub(super) fn finish_sweep(&mut self, server_id: ServerId, lineage_id: LineageId) {
+        if lineage_id != self.get_lineage_id() {
+            return;
+        }
+        let was_sweeping = self.is_sweeping();
+        self.members.update_row(server_id, |row| row.sweep_state = SweepState::Done);
+        if was_sweeping && !self.is_sweeping() {
+            // Every foreign id that is not registered is closed from now on.
+            let (open_range, mut closed_numbers) = (self.header.ids.get_open_range(), PagedMap::default());
+            let open_numbers = self.closed_numbers.iter_from(open_range.start).take_while(|row| row.0 < open_range.end);
+            open_numbers.for_each(|(number, ())| closed_numbers.insert(*number, ()));
+            self.closed_numbers = closed_numbers;
+        }
+    }
+}

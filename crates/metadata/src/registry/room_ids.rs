@@ -1,0 +1,92 @@
+//! Room ids. Each is a permutation of a number, and a lineage issues consecutive numbers from its own random id on.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use framelog_protocol::RoomId;
+use serde::{Deserialize, Serialize};
+
+use crate::ids::LineageId;
+
+pub(crate) const BLOCK_ID_COUNT: u64 = 1 << 16;
+/// How long after its reservation a block's ids can be registered.
+pub(crate) const BLOCK_LIFETIME_S: u32 = 60;
+/// The numbers after a lineage's id that count as its own. They last for 1,000 years at 8,300 rooms a second.
+const LINEAGE_ID_COUNT: u64 = 1 << 48;
+
+const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
+const INVERSE_MULTIPLIER: u64 = 0xf1de_83e1_9937_733d;
+const _: () = assert!(MULTIPLIER.wrapping_mul(INVERSE_MULTIPLIER) == 1);
+
+/// Spreads consecutive numbers over all bits, because the directory shards rooms by the top ones.
+fn permute_bits(value: u64, multiplier: u64) -> u64 {
+    let fold_halves = |value: u64| value ^ value >> 32;
+    fold_halves(fold_halves(fold_halves(value).wrapping_mul(multiplier)).wrapping_mul(multiplier))
+}
+
+pub(crate) fn get_room_id(number: u64) -> RoomId {
+    RoomId(permute_bits(number, MULTIPLIER))
+}
+
+pub(super) fn get_number(room_id: RoomId) -> u64 {
+    permute_bits(room_id.0, INVERSE_MULTIPLIER)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum IdClass {
+    /// Below a watermark: it is registered now, or never again.
+    Final,
+    /// In a block whose ids can be registered.
+    Open,
+    /// Of this lineage, and not reserved yet.
+    Unreserved,
+    /// From an earlier release, from a log that was lost, or invented.
+    Foreign,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(super) struct RoomIds {
+    pub lineage_id: LineageId,
+    pub watermark: u64,
+    /// When each open block closes. They follow each other from `watermark` on.
+    block_deadlines_s: VecDeque<u32>,
+    /// The numbers below the watermarks of earlier lineages.
+    earlier_ranges: Vec<Range<u64>>,
+}
+
+impl RoomIds {
+    pub fn start_lineage(&mut self, lineage_id: LineageId) {
+        self.earlier_ranges.push(self.lineage_id.0..self.watermark);
+        self.block_deadlines_s.clear();
+        (self.lineage_id, self.watermark) = (lineage_id, lineage_id.0);
+    }
+
+    pub fn get_open_range(&self) -> Range<u64> {
+        self.watermark..self.watermark + self.block_deadlines_s.len() as u64 * BLOCK_ID_COUNT
+    }
+
+    pub fn reserve_block(&mut self, clock_s: u32) -> Range<u64> {
+        let first_number = self.get_open_range().end;
+        self.block_deadlines_s.push_back(clock_s + BLOCK_LIFETIME_S);
+        first_number..first_number + BLOCK_ID_COUNT
+    }
+
+    pub fn close_blocks(&mut self, clock_s: u32) {
+        let closed_count = self.block_deadlines_s.partition_point(|deadline_s| *deadline_s <= clock_s);
+        self.block_deadlines_s.drain(..closed_count);
+        self.watermark += closed_count as u64 * BLOCK_ID_COUNT;
+    }
+
+    pub fn classify_id(&self, room_id: RoomId) -> IdClass {
+        let (number, first_number) = (get_number(room_id), self.lineage_id.0);
+        if self.earlier_ranges.iter().chain([&(first_number..self.watermark)]).any(|range| range.contains(&number)) {
+            IdClass::Final
+        } else if self.get_open_range().contains(&number) {
+            IdClass::Open
+        } else if (first_number..first_number + LINEAGE_ID_COUNT).contains(&number) {
+            IdClass::Unreserved
+        } else {
+            IdClass::Foreign
+        }
+    }
+}

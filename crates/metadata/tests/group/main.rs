@@ -1,0 +1,13 @@
+//! Whole groups on virtual time.
+
+mod availability;
+mod backend;
+mod checker;
+mod founding;
+mod harness;
+mod random_faults;
+mod readiness;
+mod recovery;
+mod scale;
+mod server;
+mod storage;

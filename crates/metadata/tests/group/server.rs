@@ -1,0 +1,100 @@
+//! A simulated server: its disk, its disk marker, and the rooms that it reports in a sweep.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::rc::Rc;
+use std::time::Duration;
+
+use framelog_metadata::{
+    AdoptedRoom, Batch, Config, DiskProof, LineageId, Metadata, RequestId, Seeds, StoredState, Waits,
+};
+use framelog_protocol::{BootId, RoomId, ServerId, Zone};
+
+#[derive(Clone, Default)]
+pub struct Disk {
+    pub batches: VecDeque<(u64, Rc<[u8]>)>,
+    /// What the marker in the host's memory says of this disk.
+    pub proof: DiskProof,
+    /// No batch has recorded yet that the disk is outdated. A power loss at that time would make it an unexposed old disk.
+    pub is_exposure_pending: bool,
+}
+
+impl Disk {
+    pub fn append_batch(&mut self, batch: Batch) {
+        self.is_exposure_pending = false;
+        self.batches.push_back((batch.sequence, batch.bytes.into()));
+        // Segments make a real log keep a few more batches than it must.
+        let first_sequence = batch.release_sequence.map_or(0, |sequence| sequence - sequence % 7);
+        self.batches.drain(..self.batches.partition_point(|(sequence, _)| *sequence < first_sequence));
+    }
+
+    pub fn count_bytes(&self) -> usize {
+        self.batches.iter().map(|(_, bytes)| bytes.len()).sum()
+    }
+
+    pub fn without_marker(&self) -> Self {
+        Self { proof: DiskProof { is_outdated: self.is_exposure_pending, ..DiskProof::default() }, ..self.clone() }
+    }
+
+    /// Returns this copy as the marker of a later state finds it.
+    pub fn as_outdated(&self) -> Self {
+        Self { is_exposure_pending: true, ..self.clone() }.without_marker()
+    }
+}
+
+pub struct Process {
+    pub metadata: Metadata,
+    pub unsynced_batches: VecDeque<Batch>,
+    pub is_syncing: bool,
+    pub wake_us: u64,
+    pub sweep: Option<(LineageId, BTreeSet<RequestId>)>,
+}
+
+pub struct Server {
+    pub config: Config,
+    pub seeds: Seeds,
+    pub disk: Disk,
+    pub process: Option<Process>,
+    pub sync_us: u64,
+    /// The process does not run until then.
+    pub paused_until_us: u64,
+    /// Servers on different sides do not reach each other.
+    pub side: u8,
+    pub waits: Waits,
+    pub rooms: BTreeMap<RoomId, AdoptedRoom>,
+    pub former_servers: Vec<(ServerId, Zone)>,
+    pub datagram_count: u64,
+    pub sent_bytes: u64,
+    pub busy_time: Duration,
+}
+
+impl Server {
+    pub fn new(config: Config, seeds: Seeds) -> Self {
+        Self {
+            config,
+            seeds,
+            disk: Disk::default(),
+            process: None,
+            sync_us: 1000,
+            paused_until_us: 0,
+            side: 0,
+            waits: Waits::default(),
+            rooms: BTreeMap::new(),
+            former_servers: Vec::new(),
+            datagram_count: 0,
+            sent_bytes: 0,
+            busy_time: Duration::ZERO,
+        }
+    }
+
+    pub fn start_process(&mut self, now_us: u64, boot_id: BootId) {
+        assert!(self.process.is_none(), "server {} is running", self.config.server_id.0);
+        let mut stored = StoredState::default();
+        self.disk.batches.iter().for_each(|(sequence, bytes)| stored.restore_batch(*sequence, bytes).unwrap());
+        (self.config.boot_id, self.config.random_seed) = (boot_id, boot_id.0);
+        let mut metadata = Metadata::open(now_us, self.config.clone(), stored, &self.disk.proof);
+        metadata.set_seeds(self.seeds.clone());
+        self.disk.proof.verified_boot_ids.push(boot_id);
+        self.process =
+            Some(Process { metadata, unsynced_batches: VecDeque::new(), is_syncing: false, wake_us: 0, sweep: None });
+    }
+}
