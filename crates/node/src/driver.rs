@@ -6,7 +6,7 @@ mod io;
 #[cfg(test)]
 mod tests;
 
-use framelog_protocol::DatagramQueue;
+use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
 
 pub use self::io::{Io, Step};
 use crate::pacing::Pacing;
@@ -207,9 +207,14 @@ impl Driver {
     /// Returns whether datagrams may be left.
     fn receive_client_datagrams(&mut self, now_us: u64, node: &mut Node, io: &mut impl Io) -> std::io::Result<bool> {
         for _ in 0..MAX_CLIENT_BATCHES_PER_TURN {
-            let has_more = io.receive_client_datagrams(&mut self.datagram_batch)?;
+            let has_more = io.receive_client_datagrams(|source, datagram| {
+                self.turn.received_count += 1;
+                match datagram.len() {
+                    1..=MAX_DATAGRAM_BYTES => self.datagram_batch.push(source, datagram),
+                    _ => node.discard_client_datagram(),
+                }
+            })?;
             let datagram_count = self.datagram_batch.len();
-            self.turn.received_count += datagram_count as u64;
             io.run_step(Step::ClientInput, |_| {
                 node.handle_client_datagrams(now_us, &mut self.datagram_batch);
                 datagram_count

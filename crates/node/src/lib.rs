@@ -24,4 +24,3 @@ pub use framelog_room::Stage;
 pub use framelog_room_store::{HistoryConfig, HistoryCounters, WalRooms, count_c8de75d_boots};
 pub use metrics::{NodeCounters, NodeMetrics};
 pub use node::{Node, NodeConfig};
-pub use pacing::Pacing;

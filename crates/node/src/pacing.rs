@@ -33,7 +33,7 @@ const COST_STEP_SHARE: f32 = 1.0 / 64.0;
 const MIN_COST_STEP_NS: f32 = 50.0;
 
 #[derive(Debug, Default)]
-pub struct Pacing {
+pub(crate) struct Pacing {
     window_start_us: u64,
     window_datagram_count: u64,
     window_sent_count: u64,

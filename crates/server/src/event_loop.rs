@@ -11,7 +11,7 @@ use framelog_cluster::ApiResponse;
 use framelog_file_queue::FileJob;
 use framelog_net::{DatagramSocket, Notifier, set_timer_slack};
 use framelog_node::{DrainError, Driver, Exit, Io, NextTurn, Node};
-use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
+use framelog_protocol::DatagramQueue;
 use tokio::sync::{mpsc, oneshot};
 
 use crate::IoFactory;
@@ -125,12 +125,10 @@ impl<RecordDrain: FnMut(&Node)> Io for EventLoop<RecordDrain> {
         })
     }
 
-    fn receive_client_datagrams(&mut self, batch: &mut DatagramQueue) -> io::Result<bool> {
+    fn receive_client_datagrams(&mut self, mut handle_datagram: impl FnMut(SocketAddr, &[u8])) -> io::Result<bool> {
         receive_batch(&mut *self.io.client_socket, &mut |source, datagram| {
             self.metrics.client.record_received(datagram.len());
-            if datagram.len() <= MAX_DATAGRAM_BYTES {
-                batch.push(source, datagram);
-            }
+            handle_datagram(source, datagram);
         })
     }
 

@@ -104,6 +104,7 @@ struct MeasuredIo {
     now_us: u64,
     peer_socket: DatagramQueue,
     client_socket: DatagramQueue,
+    client_batch: DatagramQueue,
     api_requests: VecDeque<(u64, ApiRequest)>,
     synced_sequence: Option<u64>,
     is_disk_idle: bool,
@@ -149,8 +150,10 @@ impl Io for MeasuredIo {
         Ok(false)
     }
 
-    fn receive_client_datagrams(&mut self, batch: &mut DatagramQueue) -> io::Result<bool> {
-        self.client_socket.move_front(RECEIVE_BATCH_COUNT, batch);
+    fn receive_client_datagrams(&mut self, mut handle_datagram: impl FnMut(SocketAddr, &[u8])) -> io::Result<bool> {
+        self.client_socket.move_front(RECEIVE_BATCH_COUNT, &mut self.client_batch);
+        self.client_batch.iter().for_each(|(source, datagram)| handle_datagram(source, datagram));
+        self.client_batch.clear();
         Ok(!self.client_socket.is_empty())
     }
 

@@ -11,6 +11,7 @@ use framelog_protocol::{
     BootId, DatagramQueue, DecodeError, KeyRing, Member, MemberId, NodeId, RoomId, RoomSettings, ServerId, Slot, Token,
     Zone,
 };
+use framelog_testkit::{InstantDriver, StepConditions};
 
 use crate::RawClient;
 
@@ -111,6 +112,7 @@ pub struct TestCluster {
     pub now_us: u64,
     /// `None` while a node is down.
     pub nodes: [Option<Node>; NODE_COUNT],
+    drivers: [InstantDriver; NODE_COUNT],
     /// The files of each node besides its WAL. A restart empties them.
     file_systems: [MemoryFileSystem; NODE_COUNT],
     /// The WAL batches of each node.
@@ -133,6 +135,7 @@ impl TestCluster {
         let mut cluster = Self {
             now_us: 1_000_000,
             nodes: Default::default(),
+            drivers: Default::default(),
             disks: Default::default(),
             file_systems: Default::default(),
             room_id: RoomId(0),
@@ -175,7 +178,7 @@ impl TestCluster {
         self.file_systems[index] = MemoryFileSystem::default();
         let mut node = Node::new(config, self.now_us);
         (1..).zip(&self.disks[index]).try_for_each(|(sequence, batch)| node.restore_batch(sequence, batch))?;
-        self.nodes[index] = Some(node);
+        (self.nodes[index], self.drivers[index]) = (Some(node), InstantDriver::default());
         Ok(())
     }
 
@@ -281,16 +284,11 @@ impl TestCluster {
         std::mem::take(&mut self.in_flight).into_iter().for_each(|datagram| self.deliver_datagram(datagram));
         for (index, node) in self.nodes.iter_mut().enumerate() {
             let Some(node) = node else { continue };
-            node.poll_file_job().into_iter().for_each(|job| job.run(&self.file_systems[index]));
-            node.advance(now_us);
-            let mut batch = Vec::new();
-            if let Some(sequence) = node.poll_wal_batch(&mut batch) {
-                self.disks[index].push(batch);
-                node.handle_wal_synced(now_us, sequence);
-                node.advance(now_us);
-            }
-            drain_queue(node.get_peer_datagrams(), get_node_address(index, PEER_PORT), &mut self.in_flight);
-            drain_queue(node.get_client_datagrams(), get_node_address(index, CLIENT_PORT), &mut self.in_flight);
+            let conditions = StepConditions { file_system: Some(&self.file_systems[index]), ..Default::default() };
+            let mut output = self.drivers[index].run_step(now_us, node, conditions);
+            self.disks[index].extend(output.wal_batches.into_iter().map(|(_, batch)| batch));
+            drain_queue(&mut output.peer_datagrams, get_node_address(index, PEER_PORT), &mut self.in_flight);
+            drain_queue(&mut output.client_datagrams, get_node_address(index, CLIENT_PORT), &mut self.in_flight);
         }
         let mut queue = DatagramQueue::default();
         for (seat, player) in self.players.iter_mut().enumerate() {
@@ -305,9 +303,9 @@ impl TestCluster {
         }
         let Datagram { source, destination, ref mut bytes } = datagram;
         if let Some(index) = (0..NODE_COUNT).find(|&index| get_node_address(index, destination.port()) == destination) {
-            match (&mut self.nodes[index], destination.port()) {
-                (Some(node), PEER_PORT) => node.handle_peer_datagram(self.now_us, source, bytes),
-                (Some(node), CLIENT_PORT) => node.handle_client_datagram(self.now_us, source, bytes),
+            match (&self.nodes[index], destination.port()) {
+                (Some(_), PEER_PORT) => self.drivers[index].peer_socket.push((source, std::mem::take(bytes))),
+                (Some(_), CLIENT_PORT) => self.drivers[index].client_socket.push((source, std::mem::take(bytes))),
                 _ => {}
             }
         } else if let Some(seat) = (0..self.players.len()).find(|&seat| get_client_address(seat) == destination) {

@@ -11,9 +11,9 @@ const SEND_COST_NS: u64 = 4_000;
 const BYTE_COST_NS: u64 = 2;
 const WAL_BATCH_COST_NS: u64 = 10_000;
 
-/// The work of one turn.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Work {
+    pub turn_count: u64,
     pub received_datagram_count: u64,
     pub sent_datagram_count: u64,
     pub wal_batch_count: u64,
@@ -23,7 +23,7 @@ pub(crate) struct Work {
 
 impl Work {
     pub fn get_cost_us(&self) -> u64 {
-        let cost_ns = TURN_COST_NS
+        let cost_ns = TURN_COST_NS * self.turn_count
             + RECEIVE_COST_NS * self.received_datagram_count
             + SEND_COST_NS * self.sent_datagram_count
             + WAL_BATCH_COST_NS * self.wal_batch_count

@@ -1,43 +1,28 @@
-//! One running node with its sockets: the counterpart of a server's event loop.
+//! One running node under the server's [`Driver`]. The two halves of a turn are separate events, so datagrams arrive, and
+//! a pause or a CPU quota can stop the thread, between its reads and its timers.
 
-use std::collections::VecDeque;
+mod io;
+
 use std::sync::Arc;
 
 use framelog_cluster::ApiRequest;
-use framelog_file_queue::FileJob;
 use framelog_fs::{FileSystem, MemoryFileSystem, UnreservedSpace};
-use framelog_node::{Node, NodeConfig, Pacing};
-use framelog_protocol::{DatagramQueue, Member, prefetch};
-use framelog_wal::{Batch, BatchGroup};
-use rustc_hash::FxHashMap;
+use framelog_node::{Driver, Exit, NextTurn, Node, NodeConfig};
+use framelog_protocol::Member;
 
+pub(crate) use self::io::Machine;
+use self::io::{SubmittedBatch, ThreadIo, TurnIo};
 use crate::address::SocketKind;
-use crate::cpu::Work;
+use crate::clock::Clock;
 use crate::network::{ApiCaller, Datagram};
 
 const ARCHIVE_DIRECTORY: &str = "/replays";
-/// What a queued datagram costs the kernel besides its payload.
-const DATAGRAM_OVERHEAD_BYTES: usize = 700;
-const MAX_CLIENT_DATAGRAMS_PER_TURN: usize = 1024;
-/// The latency and the bandwidth of a basic cloud volume.
+/// The latency of a basic cloud volume.
 const FILE_JOB_LATENCY_US: u64 = 1000;
-const DISK_BYTES_PER_US: u64 = 125;
 
-/// A socket's receive buffer.
-#[derive(Debug, Default)]
-struct SocketQueue {
-    datagrams: VecDeque<Datagram>,
-    used_bytes: usize,
-}
-
-impl SocketQueue {
-    fn pop_datagram(&mut self, work: &mut Work) -> Option<Datagram> {
-        let datagram = self.datagrams.pop_front()?;
-        self.used_bytes -= datagram.payload.len() + DATAGRAM_OVERHEAD_BYTES;
-        work.received_datagram_count += 1;
-        work.byte_count += datagram.payload.len() as u64;
-        Some(datagram)
-    }
+pub(crate) struct HalfTurn {
+    pub has_ended_turn: bool,
+    pub submitted_batch: Option<SubmittedBatch>,
 }
 
 /// The files of one node.
@@ -55,31 +40,19 @@ impl Clone for NodeFiles {
 pub(crate) struct NodeThread {
     pub node: Node,
     pub member: Member,
-    pub submitted_batches: BatchGroup,
-    /// The newest durable batch of this boot, or 0.
-    pub synced_sequence: u64,
+    pub io: ThreadIo,
     pub file_system: MemoryFileSystem,
-    /// The file job in progress, and when it completes.
-    file_job: Option<(u64, FileJob)>,
     pub file_job_latency_us: u64,
     /// When the thread next has work. It may be in the past.
     pub wake_us: u64,
-    /// The earliest start of the next turn.
+    /// The earliest start of the next half of a turn.
     pub busy_until_us: u64,
-    pub pacing: Pacing,
-    /// The node is drained and its loop has ended, while other threads of the process may still run.
-    pub has_left: bool,
-    pub api_requests: Vec<(u64, ApiRequest)>,
-    pub api_callers: FxHashMap<u64, ApiCaller>,
-    peer_socket: SocketQueue,
-    client_socket: SocketQueue,
-    client_datagrams: DatagramQueue,
-    /// The first batch of this boot.
-    first_sequence: Option<u64>,
-    has_unreported_sync: bool,
-    /// The node's clock at its latest turn.
-    local_us: u64,
-    batch: Vec<u8>,
+    /// Set once the node's loop has ended. Other threads of the process may still run.
+    pub exit: Option<Exit>,
+    driver: Driver,
+    /// The turn has read its input, and has yet to run the node's timers and rooms.
+    is_in_turn: bool,
+    turn_start_local_us: u64,
 }
 
 impl NodeThread {
@@ -89,24 +62,15 @@ impl NodeThread {
         Self {
             member: config.local,
             node: Node::new(config, local_us),
-            submitted_batches: BatchGroup::default(),
-            synced_sequence: 0,
+            io: ThreadIo::default(),
             file_system: files.file_system,
-            file_job: None,
             file_job_latency_us: FILE_JOB_LATENCY_US,
             wake_us: 0,
             busy_until_us: 0,
-            pacing: Pacing::default(),
-            has_left: false,
-            api_requests: Vec::new(),
-            api_callers: FxHashMap::default(),
-            peer_socket: SocketQueue::default(),
-            client_socket: SocketQueue::default(),
-            client_datagrams: DatagramQueue::default(),
-            first_sequence: None,
-            has_unreported_sync: false,
-            local_us,
-            batch: Vec::new(),
+            exit: None,
+            driver: Driver::default(),
+            is_in_turn: false,
+            turn_start_local_us: local_us,
         }
     }
 
@@ -126,77 +90,70 @@ impl NodeThread {
 
     /// Queues a datagram on a socket. Returns false if the socket's buffer of `buffer_bytes` is full.
     pub fn queue_datagram(&mut self, now_us: u64, kind: SocketKind, datagram: Datagram, buffer_bytes: usize) -> bool {
-        let socket = if kind == SocketKind::Peer { &mut self.peer_socket } else { &mut self.client_socket };
-        if socket.used_bytes >= buffer_bytes {
-            return false;
+        let is_queued = self.io.get_socket_mut(kind).push_datagram(datagram, buffer_bytes);
+        if is_queued {
+            self.wake_us = self.wake_us.min(now_us);
         }
-        socket.used_bytes += datagram.payload.len() + DATAGRAM_OVERHEAD_BYTES;
-        socket.datagrams.push_back(datagram);
+        is_queued
+    }
+
+    pub fn queue_api_request(&mut self, now_us: u64, request_id: u64, caller: ApiCaller, request: ApiRequest) {
+        self.io.api_callers.insert(request_id, caller);
+        self.io.api_requests.push_back((request_id, request));
         self.wake_us = self.wake_us.min(now_us);
-        true
     }
 
-    /// Passes the queued input to the node and runs its timers. Returns whether input is left for the next turn.
-    pub fn handle_input(&mut self, local_us: u64, work: &mut Work) -> bool {
-        let previous_us = std::mem::replace(&mut self.local_us, local_us);
-        assert!(local_us >= previous_us, "the node's clock ran backwards, from {previous_us} to {local_us} µs");
-        let queued_datagrams = self.peer_socket.datagrams.iter().chain(&self.client_socket.datagrams);
-        queued_datagrams.take(MAX_CLIENT_DATAGRAMS_PER_TURN).for_each(|datagram| prefetch(&*datagram.payload));
-        while let Some(mut datagram) = self.peer_socket.pop_datagram(work) {
-            self.node.handle_peer_datagram(local_us, datagram.source.into(), &mut datagram.payload);
-        }
-        for _ in 0..MAX_CLIENT_DATAGRAMS_PER_TURN {
-            let Some(datagram) = self.client_socket.pop_datagram(work) else { break };
-            self.client_datagrams.push(datagram.source.into(), &datagram.payload);
-        }
-        self.node.handle_client_datagrams(local_us, &mut self.client_datagrams);
-        self.node.set_client_backlog(local_us, !self.client_socket.datagrams.is_empty());
-        for (request_id, request) in self.api_requests.drain(..) {
-            self.node.handle_api_request(local_us, request_id, request);
-        }
-        if std::mem::take(&mut self.has_unreported_sync) {
-            self.node.handle_wal_synced(local_us, self.synced_sequence);
-        }
-        let space = self.file_system.get_disk_space("/".as_ref()).expect("the root exists");
-        self.node.set_disk_space(space);
-        self.node.advance(local_us);
-        !self.client_socket.datagrams.is_empty()
-    }
-
-    /// Submits the node's open batch to the WAL writer, and returns its sequence and its size.
-    pub fn submit_batch(&mut self) -> Option<(u64, usize)> {
-        if self.submitted_batches.is_full() {
-            return None;
-        }
-        let (sequence, thread_index) =
-            (self.node.poll_wal_batch(&mut self.batch)?, self.member.id.node_id.thread_index);
-        self.submitted_batches.push(Batch { thread_index, sequence, bytes: &self.batch });
-        self.first_sequence.get_or_insert(sequence);
-        Some((sequence, self.batch.len()))
+    /// The drain has no timeout, because the fault plan kills a process that takes too long.
+    pub fn begin_drain(&mut self, clock: Clock, now_us: u64) {
+        self.driver.begin_drain(self.io.read_clock(clock, now_us), &mut self.node, u64::MAX);
+        self.wake_us = self.wake_us.min(now_us);
     }
 
     /// Notes that the thread's batches up to `sequence` are durable.
     pub fn handle_sync(&mut self, now_us: u64, sequence: u64) {
-        if sequence > self.synced_sequence && self.first_sequence.is_some_and(|first| sequence >= first) {
-            (self.synced_sequence, self.has_unreported_sync, self.wake_us) = (sequence, true, self.wake_us.min(now_us));
+        if self.io.record_sync(sequence) {
+            self.wake_us = self.wake_us.min(now_us);
         }
     }
 
-    /// Starts the node's next file job, and wakes the thread when the job in progress completes.
-    pub fn start_file_job(&mut self, now_us: u64, mut sample_sync_us: impl FnMut() -> u64) {
-        if let Some(job) = self.node.poll_file_job() {
-            let cost = job.get_cost();
-            let sync_us: u64 = (0..cost.sync_count).map(|_| sample_sync_us()).sum();
-            let duration_us = self.file_job_latency_us + cost.byte_count as u64 / DISK_BYTES_PER_US + sync_us;
-            self.file_job = Some((now_us + duration_us, job));
+    /// Runs the next half of a turn, which starts at `now_us`, and schedules the one after it.
+    pub fn run_half_turn(&mut self, now_us: u64, machine: Machine) -> HalfTurn {
+        let (clock, min_turn_interval_us) = (machine.clock, machine.settings.min_turn_interval_us);
+        let is_first_half = !self.is_in_turn;
+        self.is_in_turn = is_first_half;
+        if is_first_half {
+            self.prepare_turn(now_us);
+            self.turn_start_local_us = clock.get_local_time_us(now_us);
         }
-        self.wake_us = self.wake_us.min(self.file_job.as_ref().map_or(u64::MAX, |(completion_us, _)| *completion_us));
+        let Self { node, driver, io, member, file_job_latency_us, .. } = self;
+        let mut io = TurnIo::new(now_us, member.id.node_id, *file_job_latency_us, io, machine);
+        let next_turn = match is_first_half {
+            true => driver.begin_turn(node, &mut io).map(|()| None),
+            false => driver.finish_turn(node, &mut io).map(Some),
+        };
+        let (end_us, submitted_batch) = io.finish(is_first_half);
+        let next_turn = next_turn.expect("a simulated socket does not fail");
+        let earliest_local_us = self.turn_start_local_us + min_turn_interval_us;
+        let get_start_us = |local_us: u64| end_us.max(clock.get_virtual_time_us(local_us.max(earliest_local_us)));
+        (self.wake_us, self.busy_until_us) = match next_turn {
+            None | Some(NextTurn::Now) => (now_us, end_us),
+            Some(NextTurn::At(local_us)) => (now_us, get_start_us(local_us)),
+            Some(NextTurn::OnEvent { deadline_us }) => {
+                (self.io.get_next_event_us(now_us).min(clock.get_virtual_time_us(deadline_us)), get_start_us(0))
+            }
+            Some(NextTurn::Never(exit)) => {
+                self.exit = Some(exit);
+                (u64::MAX, end_us)
+            }
+        };
+        HalfTurn { has_ended_turn: !is_first_half, submitted_batch }
     }
 
-    /// Runs the file job in progress if its duration has passed.
-    pub fn complete_file_job(&mut self, now_us: u64) {
-        if let Some((_, job)) = self.file_job.take_if(|(completion_us, _)| *completion_us <= now_us) {
+    /// Does the work of the server's file thread and of its disk monitor.
+    fn prepare_turn(&mut self, now_us: u64) {
+        if let Some((_, job)) = self.io.file_job.take_if(|(completion_us, _)| *completion_us <= now_us) {
             job.run(&UnreservedSpace(Arc::new(self.file_system.clone())));
         }
+        self.node.set_disk_space(self.file_system.get_disk_space("/".as_ref()).expect("the root exists"));
     }
 }

@@ -81,10 +81,10 @@ impl Simulation {
     fn edit_creation_request(&mut self, server_count: usize, edit: impl Fn(&mut ApiRequest)) {
         let pause = ServerAction::Pause { freeze_monotonic_clock: true };
         (0..server_count).for_each(|server| self.execute_action(server, pause.clone()));
-        let has_request = |server: &Server| server.threads.iter().any(|thread| !thread.api_requests.is_empty());
+        let has_request = |server: &Server| server.threads.iter().any(|thread| !thread.io.api_requests.is_empty());
         assert!(self.poll_until(3, |simulation| simulation.servers.iter().any(has_request)));
         let threads = self.servers.iter_mut().flat_map(|server| &mut server.threads);
-        threads.flat_map(|thread| &mut thread.api_requests).for_each(|(_, request)| edit(request));
+        threads.flat_map(|thread| &mut thread.io.api_requests).for_each(|(_, request)| edit(request));
         (0..server_count).for_each(|server| self.execute_action(server, ServerAction::Resume));
     }
 

@@ -37,11 +37,11 @@ impl WalWriter {
         threads: &mut [NodeThread],
         get_completion_us: impl FnOnce() -> u64,
     ) -> io::Result<()> {
-        if self.completion_us.is_some() || threads.iter().all(|thread| thread.submitted_batches.is_empty()) {
+        if self.completion_us.is_some() || threads.iter().all(|thread| thread.io.submitted_batches.is_empty()) {
             return Ok(());
         }
         for (thread_index, thread) in (0..).zip(threads) {
-            self.wal.add_batches(&mut thread.submitted_batches);
+            self.wal.add_batches(&mut thread.io.submitted_batches);
             self.wal.set_release_sequence(thread_index, thread.node.get_wal_release_sequence());
         }
         self.completion_us = Some(get_completion_us());

@@ -26,8 +26,8 @@ pub trait Io {
     /// Passes one batch from the peer socket to `handle_datagram`. Returns whether datagrams may be left.
     fn receive_peer_datagrams(&mut self, handle_datagram: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<bool>;
 
-    /// Appends one batch from the client socket to `batch`. Returns whether datagrams may be left.
-    fn receive_client_datagrams(&mut self, batch: &mut DatagramQueue) -> io::Result<bool>;
+    /// Passes one batch from the client socket to `handle_datagram`. Returns whether datagrams may be left.
+    fn receive_client_datagrams(&mut self, handle_datagram: impl FnMut(SocketAddr, &[u8])) -> io::Result<bool>;
 
     /// Passes the oldest API request or other command to `node` or `driver`. Returns false if there is none.
     fn handle_command(&mut self, now_us: u64, node: &mut Node, driver: &mut Driver) -> bool;

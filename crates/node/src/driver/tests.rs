@@ -23,7 +23,8 @@ enum Call {
 #[derive(Default)]
 struct ScriptedIo {
     now_us: u64,
-    /// Each read of the client socket yields this many invalid datagrams.
+    /// Each read of the client socket yields `client_batch_count` copies of it.
+    client_datagram: Vec<u8>,
     client_batch_count: usize,
     calls: Vec<Call>,
 }
@@ -38,9 +39,9 @@ impl Io for ScriptedIo {
         Ok(false)
     }
 
-    fn receive_client_datagrams(&mut self, batch: &mut DatagramQueue) -> io::Result<bool> {
+    fn receive_client_datagrams(&mut self, mut handle_datagram: impl FnMut(SocketAddr, &[u8])) -> io::Result<bool> {
         self.calls.push(Call::ReceiveClient);
-        (0..self.client_batch_count).for_each(|_| batch.push(ADDRESS, &[0]));
+        (0..self.client_batch_count).for_each(|_| handle_datagram(ADDRESS, &self.client_datagram));
         Ok(false)
     }
 
@@ -132,6 +133,17 @@ fn a_busy_driver_reads_the_client_socket_once_a_millisecond() {
     (io.now_us, io.calls) = (200_500, Vec::new());
     assert_eq!(driver.run_turn(&mut node, &mut io).unwrap(), NextTurn::At(201_000));
     assert_eq!(io.calls[..2], [Call::ReceivePeer, Call::Advance]);
+}
+
+#[test]
+fn an_empty_or_oversized_client_datagram_counts_as_rejected() {
+    for byte_count in [0, MAX_DATAGRAM_BYTES + 1] {
+        let (mut driver, mut node, mut io) = create_node();
+        driver.run_turn(&mut node, &mut io).unwrap();
+        (io.client_datagram, io.client_batch_count) = (vec![0; byte_count], 3);
+        driver.run_turn(&mut node, &mut io).unwrap();
+        assert_eq!(node.get_metrics().counters.rejected_client_datagram_total, 3);
+    }
 }
 
 #[test]

@@ -48,6 +48,12 @@ impl Node {
         }
     }
 
+    /// Counts a datagram from the client socket whose length is invalid.
+    pub(crate) fn discard_client_datagram(&mut self) {
+        self.context.client_queue.count_datagram();
+        self.context.counters.rejected_client_datagram_total += 1;
+    }
+
     #[inline]
     fn handle_upstream(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) -> Result<(), OpenError> {
         let connection_id = ConnectionId::from_datagram(datagram)?;

@@ -241,8 +241,7 @@ impl Server {
     fn begin_drain(&mut self, now_us: u64) {
         for thread in &mut self.threads {
             set_trace_context(now_us, Some(thread.member.id.node_id));
-            thread.node.begin_drain(self.clock.get_local_time_us(now_us));
-            thread.wake_us = thread.wake_us.min(now_us);
+            thread.begin_drain(self.clock, now_us);
         }
     }
 }

@@ -9,19 +9,19 @@ use std::time::Instant;
 
 use framelog_cluster::ClusterConfig;
 use framelog_marker::HostMemory;
-use framelog_node::HistoryConfig;
-use framelog_protocol::{DatagramQueue, KeyRing};
+use framelog_node::{Exit as NodeExit, HistoryConfig};
+use framelog_protocol::KeyRing;
 use framelog_scenario::{FaultDirection, Impairments, RandomStream, Remote};
 use framelog_wal::DEFAULT_SEGMENT_BYTES;
 
 pub(crate) use self::fault_timeline::FaultTimeline;
-use crate::address::{Owner, SocketKind, expect_ipv4, find_node_socket, get_node_address, get_owner};
+use crate::address::{Owner, find_node_socket, get_owner};
 use crate::clock::Clock;
 use crate::coverage::Coverage;
-use crate::cpu::{Throttle, Work};
+use crate::cpu::Throttle;
 use crate::invariants::Invariants;
 use crate::network::{Datagram, Endpoint, Envelope, Message, Network};
-use crate::node_thread::{NodeFiles, NodeThread};
+use crate::node_thread::{HalfTurn, Machine, NodeFiles, NodeThread};
 use crate::trace::set_trace_context;
 use crate::usage::ServerUsage;
 use crate::wal_writer::WalWriter;
@@ -128,10 +128,10 @@ pub(crate) struct Server {
 }
 
 /// A server's network interface.
-struct ServerLink {
-    endpoint: Endpoint,
-    impairments: Impairments,
-    stream: RandomStream,
+pub(crate) struct ServerLink {
+    pub endpoint: Endpoint,
+    pub impairments: Impairments,
+    pub stream: RandomStream,
 }
 
 fn get_remote(address: std::net::SocketAddrV4) -> Remote {
@@ -142,12 +142,12 @@ fn get_remote(address: std::net::SocketAddrV4) -> Remote {
 }
 
 impl ServerLink {
-    fn sample_sync_us(&mut self, network: &Network) -> u64 {
+    pub fn sample_sync_us(&mut self, network: &Network) -> u64 {
         let fsync_ms = self.impairments.get_fsync_ms().or(network.infrastructure.fsync_ms.as_ref());
         fsync_ms.map_or(DEFAULT_FSYNC_US, |fsync_ms| fsync_ms.sample_ms_as_us(&mut self.stream))
     }
 
-    fn send_datagram(&mut self, network: &Network, now_us: u64, server: usize, datagram: Datagram) {
+    pub fn send_datagram(&mut self, network: &Network, now_us: u64, server: usize, datagram: Datagram) {
         let (recipient, wire_bytes) = (get_owner(datagram.destination), datagram.get_wire_bytes());
         let remote = get_remote(datagram.destination);
         let added_delay_us =
@@ -193,7 +193,7 @@ impl Server {
                 set_trace_context(time_us, Some(self.threads[thread].member.id.node_id));
                 let result = match is_sync {
                     true => self.complete_sync(network, time_us, invariants.as_deref_mut()),
-                    false => self.run_turn(network, time_us, thread, invariants.as_deref_mut()),
+                    false => self.run_half_turn(network, time_us, thread, invariants.as_deref_mut()),
                 };
                 if let Err(reason) = result {
                     tracing::info!(reason, "the process exits");
@@ -205,14 +205,14 @@ impl Server {
         self.usage.host_time_ns += host_start.map_or(0, |start| start.elapsed().as_nanos() as u64);
     }
 
-    /// Returns the time and the thread of the next turn or completed sync, and whether it is a sync.
+    /// Returns the time and the thread of the next half of a turn or completed sync, and whether it is a sync.
     fn find_next_event(&self) -> (u64, usize, bool) {
         // The kernel completes a sync even while the process is stopped.
         let sync_us = self.wal_writer.as_ref().and_then(|writer| writer.completion_us);
         let mut next_event = (sync_us.unwrap_or(u64::MAX), 0, sync_us.is_some());
         for (index, thread) in self.threads.iter().enumerate() {
             let turn_us = thread.wake_us.max(thread.busy_until_us).max(self.runnable_us);
-            if self.pause.is_none() && !thread.has_left && turn_us < next_event.0 {
+            if self.pause.is_none() && thread.exit.is_none() && turn_us < next_event.0 {
                 next_event = (turn_us, index, false);
             }
         }
@@ -237,10 +237,7 @@ impl Server {
             Message::ApiRequest(call) if !self.threads.is_empty() => {
                 self.next_request_id += 1;
                 let thread_index = self.next_request_id as usize % self.threads.len();
-                let thread = &mut self.threads[thread_index];
-                thread.api_callers.insert(self.next_request_id, call.0);
-                thread.api_requests.push((self.next_request_id, call.1));
-                thread.wake_us = thread.wake_us.min(now_us);
+                self.threads[thread_index].queue_api_request(now_us, self.next_request_id, call.0, call.1);
             }
             Message::ApiRequest(_) if self.is_powered_off => {}
             Message::ApiRequest(call) => {
@@ -284,92 +281,46 @@ impl Server {
         self.coverage
             .add_count("disk.released_segments", segment_count.saturating_sub(writer.get_segment_count()) as u64);
         if let Some(invariants) = invariants {
-            for thread in self.threads.iter().filter(|thread| thread.synced_sequence > 0) {
-                invariants.record_sync(thread.member.id, thread.synced_sequence);
+            for thread in self.threads.iter().filter(|thread| thread.io.synced_sequence > 0) {
+                invariants.record_sync(thread.member.id, thread.io.synced_sequence);
             }
         }
         if self.pause.is_some() { Ok(()) } else { self.start_sync(network, now_us) }
     }
 
-    /// Runs one turn of a node's event loop. An error ends the process.
-    fn run_turn(
+    /// Runs half a turn of a node's event loop. An error ends the process.
+    fn run_half_turn(
         &mut self,
         network: &Network,
         now_us: u64,
         thread_index: usize,
         invariants: Option<&mut Invariants>,
     ) -> Result<(), String> {
-        let local_us = self.clock.get_local_time_us(now_us);
-        let thread = &mut self.threads[thread_index];
-        let mut work = Work::default();
-        thread.complete_file_job(now_us);
-        let has_backlog = thread.handle_input(local_us, &mut work);
-        if self.is_draining && thread.node.is_drained() {
-            thread.node.leave(local_us);
-            thread.has_left = true;
-        }
-        let handled_us = now_us + work.get_cost_us();
-        let batch = thread.submit_batch();
-        if let Some(invariants) = invariants {
-            invariants.check_node(now_us, thread.member.id, &thread.node, batch.map(|(sequence, _)| sequence));
-        }
         let is_disk_idle = self.wal_writer.as_ref().is_some_and(|writer| writer.completion_us.is_none());
-        self.start_sync(network, handled_us)?;
-        let (thread, link) = (&mut self.threads[thread_index], &mut self.link);
-        if let Some((_, batch_bytes)) = batch {
-            work.wal_batch_count += u64::from(is_disk_idle);
-            work.byte_count += batch_bytes as u64;
-            self.usage.wal_byte_count += batch_bytes as u64;
-        }
-        // Output leaves at the start of the turn plus the time until it is sent, and is past recall from now on.
-        let mut send_queue = |queue: &mut DatagramQueue, kind: SocketKind| {
-            let source = get_node_address(self.index, thread_index, kind);
-            for (destination, payload) in queue.iter() {
-                work.sent_datagram_count += 1;
-                work.byte_count += payload.len() as u64;
-                let datagram = Datagram { source, destination: expect_ipv4(destination), payload: payload.into() };
-                self.usage.get_traffic(kind).record_sent(datagram.get_wire_bytes());
-                let sent_us = now_us + work.get_cost_us();
-                if kind == SocketKind::Peer && link.stream.draw_bool(self.settings.duplicate_probability) {
-                    link.send_datagram(network, sent_us, self.index, datagram.clone());
-                }
-                link.send_datagram(network, sent_us, self.index, datagram);
-            }
-            queue.clear();
+        let Self { threads, settings, clock, link, usage, throttle, runnable_us, .. } = self;
+        let machine = Machine { network, settings, clock: *clock, link, usage, throttle, runnable_us, is_disk_idle };
+        let thread = &mut threads[thread_index];
+        let HalfTurn { has_ended_turn: true, submitted_batch } = thread.run_half_turn(now_us, machine) else {
+            return Ok(());
         };
-        send_queue(thread.node.get_peer_datagrams(), SocketKind::Peer);
-        send_queue(thread.node.get_client_datagrams(), SocketKind::Client);
-        let cost_us = work.get_cost_us();
-        while let Some((request_id, response)) = thread.node.poll_api_response() {
-            let (shard, request_id) = thread.api_callers.remove(&request_id).expect("a request has one response");
-            let message = Message::ApiResponse(Box::new((request_id, Some(response))));
-            link.endpoint.send_message(network, now_us + cost_us, 0, Owner::Shard(shard), message);
+        if let Some(invariants) = invariants {
+            invariants.check_node(now_us, thread.member.id, &thread.node, submitted_batch.map(|batch| batch.sequence));
         }
-
-        let mut end_us = now_us + cost_us;
-        if let Some(quota) = link.impairments.get_cpu_quota() {
-            self.runnable_us = self.runnable_us.max(self.throttle.charge_time(quota, now_us, cost_us));
-            end_us = end_us.max(self.runnable_us);
+        self.start_sync(network, submitted_batch.map_or(now_us, |batch| batch.time_us))?;
+        match self.threads[thread_index].exit {
+            None => return Ok(()),
+            Some(NodeExit::Failed(failure)) => return Err(failure.to_string()),
+            Some(NodeExit::Left(_)) => {}
         }
-        self.usage.model_cpu_time_us += cost_us;
-        let was_overloaded = thread.pacing.is_overloaded;
-        thread.pacing.record_turn(local_us, self.clock.get_local_time_us(end_us), work.received_datagram_count);
-        if thread.pacing.is_overloaded != was_overloaded {
-            thread.node.get_cluster().set_overloaded(thread.pacing.is_overloaded);
+        let mut reason = "drained".to_owned();
+        for thread in &self.threads {
+            match thread.exit {
+                None => return Ok(()),
+                Some(NodeExit::Left(Err(error))) => reason = error.to_string(),
+                Some(_) => {}
+            }
         }
-        let interval_us = thread.pacing.turn_interval_us.max(self.settings.min_turn_interval_us);
-        thread.busy_until_us = if has_backlog { end_us } else { end_us.max(now_us + interval_us) };
-        thread.wake_us =
-            if has_backlog { now_us } else { self.clock.get_virtual_time_us(thread.node.get_next_deadline_us()) };
-        thread.start_file_job(end_us, || link.sample_sync_us(network));
-
-        if let Some(failure) = thread.node.get_failure() {
-            return Err(failure.to_string());
-        }
-        if self.threads.iter().all(|thread| thread.has_left) {
-            self.usage.longest_drain_us = self.usage.longest_drain_us.max(now_us - self.drain_start_us);
-            return Err("drained".into());
-        }
-        Ok(())
+        self.usage.longest_drain_us = self.usage.longest_drain_us.max(now_us - self.drain_start_us);
+        Err(reason)
     }
 }

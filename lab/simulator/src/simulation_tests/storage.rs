@@ -362,7 +362,7 @@ fn a_server_that_restarts_on_a_full_disk_deletes_its_expired_replays() {
     assert!(has_packs(&mut simulation));
     simulation.run_for_s(200);
     assert!(!has_packs(&mut simulation), "the retention has ended, but the packs remain");
-    assert_eq!(simulation.servers[0].threads[0].synced_sequence, 0);
+    assert_eq!(simulation.servers[0].threads[0].io.synced_sequence, 0);
 }
 
 #[test]
@@ -431,7 +431,7 @@ fn the_tail_of_a_removed_replica_is_written_once_the_disk_has_space() {
 fn the_tail_of_a_removed_replica_moves_from_the_wal_to_its_files_on_a_low_disk() {
     let (mut simulation, follower, byte_count) = start_removal();
     simulation.fill_disk_to_reserve(follower);
-    let log_sequence = simulation.servers[follower].threads[0].synced_sequence;
+    let log_sequence = simulation.servers[follower].threads[0].io.synced_sequence;
     assert!(simulation.poll_until(10, |simulation| simulation.find_replica(follower).is_none()));
     simulation.run_for_s(15);
     assert!(simulation.servers[follower].threads[0].node.get_wal_release_sequence() >= log_sequence);
@@ -442,7 +442,7 @@ fn the_tail_of_a_removed_replica_moves_from_the_wal_to_its_files_on_a_low_disk()
 fn the_wal_keeps_the_tail_of_a_removed_replica_while_its_write_fails() {
     let (mut simulation, follower, byte_count) = start_removal();
     simulation.fill_half_of_reserve(follower);
-    let log_sequence = simulation.servers[follower].threads[0].synced_sequence;
+    let log_sequence = simulation.servers[follower].threads[0].io.synced_sequence;
     assert!(simulation.poll_until(10, |simulation| simulation.find_replica(follower).is_none()));
     simulation.run_for_s(15);
     assert!(simulation.get_history_bytes(follower) < byte_count);
