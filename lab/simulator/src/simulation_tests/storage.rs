@@ -405,6 +405,17 @@ fn start_removal() -> (Simulation, usize, u64) {
     (simulation, follower, byte_count as u64 - 20_000)
 }
 
+/// Waits for the removal of the replica of `follower`, and then requests the release of its WAL records for up to 15 s.
+fn is_removed_log_released(simulation: &mut Simulation, follower: usize) -> bool {
+    let log_sequence = simulation.servers[follower].threads[0].io.synced_sequence;
+    assert!(simulation.poll_until(10, |simulation| simulation.find_replica(follower).is_none()));
+    simulation.poll_until(15, |simulation| {
+        let node = &mut simulation.servers[follower].threads[0].node;
+        node.request_wal_release(log_sequence);
+        node.get_wal_release_sequence() >= log_sequence
+    })
+}
+
 #[test]
 fn the_tail_of_a_removed_replica_survives_a_power_loss_after_its_tombstone() {
     let (mut simulation, follower, byte_count) = start_removal();
@@ -431,10 +442,7 @@ fn the_tail_of_a_removed_replica_is_written_once_the_disk_has_space() {
 fn the_tail_of_a_removed_replica_moves_from_the_wal_to_its_files_on_a_low_disk() {
     let (mut simulation, follower, byte_count) = start_removal();
     simulation.fill_disk_to_reserve(follower);
-    let log_sequence = simulation.servers[follower].threads[0].io.synced_sequence;
-    assert!(simulation.poll_until(10, |simulation| simulation.find_replica(follower).is_none()));
-    simulation.run_for_s(15);
-    assert!(simulation.servers[follower].threads[0].node.get_wal_release_sequence() >= log_sequence);
+    assert!(is_removed_log_released(&mut simulation, follower));
     assert!(simulation.get_history_bytes(follower) >= byte_count, "the WAL has released a tail that is only in memory");
 }
 
@@ -442,12 +450,8 @@ fn the_tail_of_a_removed_replica_moves_from_the_wal_to_its_files_on_a_low_disk()
 fn the_wal_keeps_the_tail_of_a_removed_replica_while_its_write_fails() {
     let (mut simulation, follower, byte_count) = start_removal();
     simulation.fill_half_of_reserve(follower);
-    let log_sequence = simulation.servers[follower].threads[0].io.synced_sequence;
-    assert!(simulation.poll_until(10, |simulation| simulation.find_replica(follower).is_none()));
-    simulation.run_for_s(15);
+    assert!(!is_removed_log_released(&mut simulation, follower), "the WAL has released a tail that is only in memory");
     assert!(simulation.get_history_bytes(follower) < byte_count);
-    let release_sequence = simulation.servers[follower].threads[0].node.get_wal_release_sequence();
-    assert!(release_sequence < log_sequence, "the WAL has released a tail that is only in memory");
 }
 
 #[test]
