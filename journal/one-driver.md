@@ -1,0 +1,35 @@
+# One driver for the server, the simulator and the tests
+
+**Problem.** The loop around `Node` was written five times: in the server, the simulator, the session tests, the fuzz cluster and the benchmark of the
+frame path. Only the server's answered waiting clients at a start, read the peer socket again after a stall of 5 ms, sent client datagrams in portions, and waited for
+the receipt of a handover. The simulator's seeds so never ran those four. Writing the shared loop showed two more differences: the simulator never ended a drain with an
+error, and it read the client socket in every turn.
+
+## Design
+
+`Driver` holds the order, the pacing and the phases. `Io` is what it is connected to, and a turn returns when the next one is due.
+
+| Question | Choice | Other option |
+|---|---|---|
+| Who owns the `Io`? | It is an argument of each call | `Driver<Io>` cannot work in the simulator, where a server's threads share its link, quota and WAL, and borrow them for one turn |
+| Who owns the `Node`? | The caller | Owning it is tidier, but tests replace, snapshot and inspect nodes in hundreds of places |
+| Who waits? | The caller, told by `NextTurn` | A blocking `run` fits only the server. The wait for a receipt so became a phase |
+| How can a simulated thread stall inside a turn? | A turn has two halves, which the simulator runs as separate events | With atomic turns no datagram arrives during one, so the second read would be shared but never do anything |
+| How is CPU time charged? | `Io::get_time_us` includes the work so far, and `Io::run_step` reports each batch of datagrams and each stage with its room count | Charging after the turn hides its length from the pacing and from the stall check |
+
+The simulator does not charge for room visits yet. That is one override of `run_step` and one constant in `cpu.rs`.
+
+## What sharing the loop found
+
+- **The server did not count empty or oversized client datagrams as rejected.** The fuzz cluster had passed them to the node directly, so its test of that counter
+  passed on a path that production lacks. The driver now counts them, in the counter and in the client queue's delay.
+- **The simulator restarted nothing after a failed drain,** because it never exited. The tests of that case now read the exit.
+
+## Changed tests, for review
+
+| Test | Change | Why |
+|---|---|---|
+| `the_tail_of_a_removed_replica_moves_from_the_wal_to_its_files_on_a_low_disk`, `the_wal_keeps_the_tail_of_a_removed_replica_while_its_write_fails` | Both now request the WAL's release, for the same 15 s | The first failed when the room happened to be written again one batch before the sample: 26 further bytes cause no rewrite. By the same chance the second could pass without testing anything |
+
+**Still separate.** The simulated disk ignores the interval between syncs, and the simulator writes no drain record. The three small virtual networks of the session tests, the fuzz
+cluster and the benchmark remain.
