@@ -9,6 +9,7 @@ use framelog_fs::MemoryFileSystem;
 use framelog_marker::{HostMemory, LogId};
 use framelog_node::{HistoryConfig, Node, NodeConfig};
 use framelog_protocol::{BootId, Hello, KeyRing, Member, MemberId, NodeId, ServerId, Zone};
+use framelog_testkit::{InstantDriver, StepConditions, StepOutput};
 
 use crate::player::Player;
 
@@ -62,6 +63,7 @@ pub struct World {
     /// How far each node's clock is ahead of `now_us`.
     clock_offsets_us: [u64; 3],
     nodes: Vec<Node>,
+    drivers: [InstantDriver; 3],
     host_memories: [HostMemory; 3],
     room: Option<CreatedRoom>,
     /// Keyed by arrival time and send order.
@@ -128,6 +130,7 @@ impl World {
             is_peer_link_blocked: Default::default(),
             nodes: (0..3).map(|index| create_node(index, 0, 0, replay_retention_s)).collect(),
             host_memories: Default::default(),
+            drivers: Default::default(),
             has_client_backlog: [false; 3],
             room: None,
             in_flight: BTreeMap::new(),
@@ -179,6 +182,7 @@ impl World {
     /// Restarts the process of a node, with its disk and its marker.
     pub fn restart_node(&mut self, index: usize) {
         self.file_systems[index] = MemoryFileSystem::default();
+        self.drivers[index] = InstantDriver::default();
         self.restart_counts[index] += 1;
         self.clock_offsets_us[index] = 0;
         self.nodes[index] = create_node(index, self.restart_counts[index], self.now_us, self.replay_retention_s);
@@ -294,12 +298,11 @@ impl World {
 
     fn deliver_datagrams(&mut self) {
         while let Some(entry) = self.in_flight.first_entry().filter(|entry| entry.key().0 <= self.now_us) {
-            let Datagram { source, destination, mut bytes } = entry.remove();
+            let Datagram { source, destination, bytes } = entry.remove();
             if let Some(index) = find_node(destination).filter(|index| self.is_running[*index]) {
-                let (node, now_us) = (&mut self.nodes[index], self.now_us + self.clock_offsets_us[index]);
                 match destination.port() {
-                    PEER_PORT => node.handle_peer_datagram(now_us, source, &mut bytes),
-                    _ => node.handle_client_datagram(now_us, source, &mut bytes),
+                    PEER_PORT => self.drivers[index].peer_socket.push((source, bytes)),
+                    _ => self.drivers[index].client_socket.push((source, bytes)),
                 }
             } else if let Some(player) = self.players.iter_mut().find(|player| player.address == destination) {
                 player.socket_buffer.push((source, bytes));
@@ -311,23 +314,18 @@ impl World {
         if !self.is_running[index] {
             return;
         }
-        let (node, now_us) = (&mut self.nodes[index], self.now_us + self.clock_offsets_us[index]);
-        node.set_client_backlog(now_us, self.has_client_backlog[index]);
-        if self.is_file_worker_running[index] {
-            node.poll_file_job().into_iter().for_each(|job| job.run(&self.file_systems[index]));
-        }
-        node.advance(now_us);
-        let mut batch = Vec::new();
-        if !self.is_disk_stalled[index]
-            && let Some(sequence) = node.poll_wal_batch(&mut batch)
-        {
+        let conditions = StepConditions {
+            file_system: self.is_file_worker_running[index].then_some(&self.file_systems[index]),
+            is_disk_stalled: self.is_disk_stalled[index],
+            has_client_backlog: self.has_client_backlog[index],
+        };
+        let now_us = self.now_us + self.clock_offsets_us[index];
+        let StepOutput { peer_datagrams, client_datagrams, wal_batches } =
+            self.drivers[index].run_step(now_us, &mut self.nodes[index], conditions);
+        for (sequence, batch) in wal_batches {
             self.disks[index].push((sequence, batch));
             self.host_memories[index].record_sync(LogId(0), sequence, 0);
-            node.handle_wal_synced(now_us, sequence);
-            node.advance(now_us);
         }
-        let peer_datagrams = std::mem::take(node.get_peer_datagrams());
-        let client_datagrams = std::mem::take(node.get_client_datagrams());
         for (destination, bytes) in peer_datagrams.iter() {
             let is_reached = |peer: usize| self.has_peer_link[peer] && !self.is_peer_link_blocked[index][peer];
             if self.has_peer_link[index] && find_node(destination).is_some_and(is_reached) {
