@@ -53,7 +53,7 @@ pub(crate) struct Simulation {
     pub is_parallel: bool,
     pub backend: Option<Backend>,
     pub network: Network,
-    server_records: Vec<ServerRecord>,
+    pub server_records: Vec<ServerRecord>,
     pub api_servers: Vec<usize>,
     /// See [`Timeline::majority_times_us`].
     pub majority_times_us: BTreeMap<u64, Vec<Range<u64>>>,

@@ -98,6 +98,11 @@ impl Simulation {
         assert!(has_exited, "server {server} has not drained within {timeout_s} s");
     }
 
+    /// Returns the description of the server's first exit that no scenario had planned.
+    fn get_first_exit(&self, server: usize) -> Option<&String> {
+        self.server_records[server].unplanned_exits.first()
+    }
+
     fn poll_readiness(&mut self, server: usize, timeout_s: u64) -> bool {
         self.poll_until(timeout_s, |simulation| simulation.servers[server].is_ready())
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, PacketEffect, RemoteSet, ServerAction};
 
-use super::{SECOND_US, SMALL_ROOM, start_cluster};
+use super::{SMALL_ROOM, start_cluster};
 use crate::simulation::Simulation;
 
 pub(super) fn start_long_matches(server_count: usize, room_count: usize) -> Simulation {
@@ -156,9 +156,9 @@ fn a_drain_of_all_servers_at_one_instant_fails_on_each() {
     simulation.run_for_s(8);
     (0..3).for_each(|server| simulation.execute_action(server, ServerAction::Terminate));
     simulation.run_for_s(40);
-    for server in &simulation.servers[..3] {
-        let error = server.threads[0].node.find_drain_failure(25 * SECOND_US).unwrap();
-        assert!(error.to_string().contains("results and replays"), "{error}");
+    for server in 0..3 {
+        let exit = simulation.get_first_exit(server).expect("the server has exited");
+        assert!(exit.contains("the drain is incomplete") && exit.contains("results and replays"), "{exit}");
     }
 }
 

@@ -113,8 +113,10 @@ fn servers_with_live_rooms_exit_once_all_drain_and_not_while_one_is_silent() {
         servers.clone().for_each(|server| simulation.execute_action(server, ServerAction::Terminate));
         simulation.run_for_s(if has_silent_server { 60 } else { 3 });
         for server in servers {
-            let error = find_drain_failure(&simulation, server).expect("the drain cannot complete");
-            assert!(error.requires_exit() != has_silent_server && error.to_string().contains("live rooms"), "{error}");
+            let exit = simulation.get_first_exit(server).cloned();
+            assert_eq!(exit.is_none(), has_silent_server, "{exit:?}");
+            let error = exit.or_else(|| Some(find_drain_failure(&simulation, server)?.to_string()));
+            assert!(error.as_ref().is_some_and(|error| error.contains("live rooms")), "{error:?}");
         }
     }
 }
