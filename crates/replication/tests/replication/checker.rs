@@ -1,4 +1,4 @@
-//! The safety invariants: a ballot has one leader, and all replicas commit prefixes of one history.
+//! The safety invariants: a ballot has one leader, all replicas commit prefixes of one history, and later leaders have it.
 
 use std::collections::BTreeMap;
 
@@ -55,5 +55,10 @@ impl Checker {
         let is_prefix = shared_length == 0 || self.history[shared_length as usize - 1] == get_entry_id(shared_length);
         self.history.extend((shared_length + 1..=commit_length).map(get_entry_id));
         self.require(is_prefix, "two different entries were committed at one index");
+        let ProvenPrefix { length, chain_hash, .. } = self.get_committed_prefix();
+        if replica.is_leader() && self.history.last().is_some_and(|(ballot, _)| *ballot < replica.get_ballot()) {
+            let has_history = self.flushed_runs.get_hash(log, length) == Some(chain_hash);
+            self.require(has_history, "a leader lacked entries that an earlier ballot has committed");
+        }
     }
 }

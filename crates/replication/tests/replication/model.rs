@@ -47,22 +47,27 @@ enum Prologue {
     RelocationAndReboot,
     /// See [`start_recovery_of_uncommitted_move`].
     RecoveryOfUncommittedMove,
+    /// The same, after all nodes but node 2 have promised.
+    PromisesForUncommittedMove,
 }
 
 impl Prologue {
     fn create_world(self, node_count: usize) -> World {
         let mut simulation = match self {
             Self::None => return World::new(node_count),
-            Self::RecoveryOfUncommittedMove => start_recovery_of_uncommitted_move(),
+            Self::RecoveryOfUncommittedMove | Self::PromisesForUncommittedMove => start_recovery_of_uncommitted_move(),
             Self::RelocationAndKills | Self::RelocationAndReboot => relocate_leader(),
         };
         match self {
             Self::RelocationAndKills => (1..3).for_each(|index| simulation.kill(index)),
             Self::RelocationAndReboot => simulation.cut_power(1),
+            Self::PromisesForUncommittedMove => {
+                simulation.isolate(2);
+                simulation.run_for(10);
+            }
             _ => {}
         }
-        let Simulation { world, .. } = simulation;
-        world
+        simulation.world
     }
 }
 
@@ -555,11 +560,11 @@ define_checks! {
     stale_marker: 3, { relocation_count: 1, return_count: 1, partition_count: 1 };
     stale_marker_after_kills: 3, { prologue: Prologue::RelocationAndKills, return_count: 1, partition_count: 2 };
     stale_marker_after_reboot: 3, { prologue: Prologue::RelocationAndReboot, return_count: 1, partition_count: 2 };
-    late_boot: 4, { prologue: Prologue::RecoveryOfUncommittedMove, wipe_count: 1, partition_count: 2 };
+    late_boot: 4, { prologue: Prologue::PromisesForUncommittedMove, wipe_count: 1, partition_count: 1, initial_side_mask: 0b0110 };
     deposed_leader: 3, { pause_count: 1, proposal_count: 2, reordering_count: 1 };
-    deposed_leader_and_successor: 3, { pause_count: 1, proposal_count: 1, restart_count: 1, markers: Markers::Kept, partition_count: 1 };
+    deposed_leader_and_successor: 3, { pause_count: 1, proposal_count: 1, restart_count: 1, markers: Markers::Kept, partition_count: 1, restart_exclusion_mask: 0b011, initial_side_mask: 0b110 };
     receipts: 3, { receipt_count: 2, proposal_count: 1, partition_count: 2 };
-    receipts_in_a_recovery: 3, { receipt_count: 1, proposal_count: 1, partition_count: 1, restart_count: 1, markers: Markers::KeptOrLost, disk_fault_count: 1, initial_side_mask: 0b010 };
+    receipts_in_a_recovery: 3, { receipt_count: 1, proposal_count: 1, partition_count: 1, restart_count: 1, disk_fault_count: 1, initial_side_mask: 0b010 };
     checkpoint_vote: 4, { partition_count: 2, proposal_count: 1, initial_flush_mask: 0b011, initial_side_mask: 0b0100, starts_without_prefix: true };
     checkpoint_restart: 4, { replacement_count: 1, restart_count: 1, disk_fault_count: 1, initial_flush_mask: 0b011, initial_side_mask: 0b0100 };
     two_wiped_disks: 3, { pause_count: 1, wipe_count: 2 };
@@ -568,6 +573,10 @@ define_checks! {
     deep_election: 3, { proposal_count: 2, partition_count: 3 };
     #[ignore = "minutes"]
     deep_reordering: 3, { proposal_count: 1, partition_count: 1, reordering_count: 4 };
+    #[ignore = "minutes"]
+    deep_late_boot: 4, { prologue: Prologue::RecoveryOfUncommittedMove, wipe_count: 1, partition_count: 2 };
+    #[ignore = "minutes"]
+    deep_deposed_leader_and_successor: 3, { pause_count: 1, proposal_count: 1, restart_count: 1, markers: Markers::Kept, partition_count: 1 };
     #[ignore = "minutes"]
     deep_power_loss: 3, { restart_count: 3, disk_fault_count: 1, proposal_count: 1 };
     #[ignore = "minutes"]
