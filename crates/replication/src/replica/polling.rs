@@ -10,16 +10,25 @@ use crate::status::{Activity, Status, Vote};
 use crate::{Ballot, Host};
 
 impl Replica {
-    /// Has a replica without a leader poll the members that have restarted at another address than its log names.
+    /// Has a replica without a leader poll the members that have restarted at another address than its log names, and
+    /// those of a move that it has missed.
     /// Call it like [`Self::notify_former_members`].
     pub fn poll_readdressed_members(&self, find_member: impl Fn(NodeId) -> Option<Member>, host: &mut impl Host) {
         let local_node_id = host.get_local().id.node_id;
-        let is_candidate = matches!(self.role, RoleState::Candidate(_));
-        for member in self.get_members().filter(|member| is_candidate && member.id.node_id != local_node_id) {
+        if !matches!(self.role, RoleState::Candidate(_)) {
+            return;
+        }
+        for member in self.get_members().filter(|member| member.id.node_id != local_node_id) {
             if let Some(current) = find_member(member.id.node_id).filter(|new| new.peer_address != member.peer_address)
             {
                 self.send_poll(&current, host);
             }
+        }
+        let is_unheard = |node_id: &NodeId| {
+            *node_id != local_node_id && self.get_answers().iter().all(|answer| answer.member.id.node_id != *node_id)
+        };
+        for member in self.iter_later_nodes().filter(is_unheard).filter_map(find_member) {
+            self.send_poll(&member, host);
         }
     }
 

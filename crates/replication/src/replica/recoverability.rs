@@ -117,6 +117,14 @@ impl Replica {
         (candidate.recoverability, candidate.loss) = (recoverability, loss);
     }
 
+    /// Iterates over the nodes of the committed configurations beyond this log's end that a removal has reported.
+    pub(super) fn iter_later_nodes(&self) -> impl Iterator<Item = NodeId> {
+        let reports = self.get_answers().iter().filter_map(|answer| answer.status.committed_nodes.as_ref());
+        let later_reports =
+            reports.chain(&self.state.removal).filter(|nodes| nodes.position > self.log.get_last_position());
+        later_reports.flat_map(|nodes| nodes.node_ids.iter().copied())
+    }
+
     fn iter_live_answers(&self, host: &impl Host) -> impl Iterator<Item = &Answer> {
         self.get_answers().iter().filter(|answer| !host.is_suspected(answer.member.id))
     }
@@ -149,10 +157,11 @@ impl Replica {
         let knows_more = |status: &Status| match status.activity {
             Activity::Leading | Activity::Following | Activity::Ended => true,
             Activity::Electable | Activity::Waiting => status.position > position,
-            // The room may go on among members that this log does not name.
-            Activity::Empty => status.committed_nodes.as_ref().is_some_and(|nodes| nodes.position > position),
+            // Its position is its floor.
+            Activity::Empty => status.commit_length > position.length,
         };
-        if position.length == 0 || statuses().any(knows_more) {
+        let has_answered = |node_id| answers().any(|answer| answer.member.id.node_id == node_id);
+        if position.length == 0 || statuses().any(knows_more) || !self.iter_later_nodes().all(has_answered) {
             return None;
         }
         // A status that names the prefix is newer than that prefix. An older one may show a log that has since grown.
@@ -162,6 +171,10 @@ impl Replica {
             LossCause::MissingPrefix
         } else if quorum.is_some_and(|quorum| self.can_start_election(quorum) || !self.is_recovery_vetoed()) {
             return None;
+        } else if self.iter_later_nodes().next().is_some() {
+            // Entry 0 dates no member that joined after this log's end.
+            let may_have_deleted = |status: &Status| status.position.length == 0 && status.deletion_watermark.is_some();
+            if statuses().any(may_have_deleted) { LossCause::PossiblyDeleted } else { LossCause::DamagedDisks }
         } else if statuses().any(|status| status.position > position) {
             LossCause::MissingPrefix
         } else {

@@ -9,7 +9,8 @@ use crate::flushed_runs::FlushedRuns;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub struct Checker {
-    leaders: BTreeMap<Ballot, MemberId>,
+    /// The leader of each ballot, and how many entries preceded its first one.
+    leaders: BTreeMap<Ballot, (MemberId, u32)>,
     /// For each entry that any replica has committed, its ballot and the chain hash after it.
     history: Vec<(Ballot, u64)>,
     pub flushed_runs: FlushedRuns,
@@ -37,7 +38,8 @@ impl Checker {
 
     pub fn check_replica(&mut self, member_id: MemberId, replica: &Replica) {
         if replica.is_leader() {
-            let leader_id = *self.leaders.entry(replica.get_ballot()).or_insert(member_id);
+            let leader = (member_id, replica.get_log().get_length() - 1);
+            let (leader_id, _) = *self.leaders.entry(replica.get_ballot()).or_insert(leader);
             self.require(leader_id == member_id, "one ballot had two leaders");
         }
         let (log, commit_length) = (replica.get_log(), replica.get_commit_length());
@@ -55,10 +57,13 @@ impl Checker {
         let is_prefix = shared_length == 0 || self.history[shared_length as usize - 1] == get_entry_id(shared_length);
         self.history.extend((shared_length + 1..=commit_length).map(get_entry_id));
         self.require(is_prefix, "two different entries were committed at one index");
-        let ProvenPrefix { length, chain_hash, .. } = self.get_committed_prefix();
-        if replica.is_leader() && self.history.last().is_some_and(|(ballot, _)| *ballot < replica.get_ballot()) {
-            let has_history = self.flushed_runs.get_hash(log, length) == Some(chain_hash);
-            self.require(has_history, "a leader lacked entries that an earlier ballot has committed");
-        }
+        let Some(&(committed_ballot, _)) = self.history.last() else { return };
+        let lacks_entries = |(ballot, (_, length)): (&Ballot, &(MemberId, u32))| {
+            *ballot > committed_ballot && *length < self.get_commit_length()
+        };
+        self.require(
+            !self.leaders.iter().any(lacks_entries),
+            "a leader lacked entries that an earlier ballot has committed",
+        );
     }
 }

@@ -83,3 +83,19 @@ fn a_former_member_does_not_report_a_room_that_has_moved_as_lost() {
     (0..2).for_each(|index| simulation.set_link_down(index, 2, false));
     assert_eq!(collect_losses(&mut simulation), [None; 3]);
 }
+
+/// The model check found this trace. The log of node 1 does not name node 3, which is a member.
+#[test]
+fn a_member_that_missed_a_move_reports_the_loss_once_the_new_member_has_answered() {
+    let mut simulation = Simulation::start(4);
+    simulation.is_player_connected = false;
+    simulation.isolate(1);
+    assert!(simulation.world.replace_member(0, 0, 3));
+    simulation.play_frames(20);
+    (2..4).for_each(|index| simulation.restart(index, 0));
+    simulation.reconnect(1);
+    simulation.isolate(3);
+    assert_eq!(collect_losses(&mut simulation), [None; 3]);
+    simulation.reconnect(3);
+    assert_eq!(collect_losses(&mut simulation)[1], create_loss(&simulation, LossCause::DamagedDisks, 1, 11));
+}

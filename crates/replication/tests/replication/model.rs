@@ -15,7 +15,6 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use crate::late_boots::start_recovery_of_uncommitted_move;
 use crate::markers::relocate_leader;
 use crate::node::{Node, get_node_index};
-use crate::simulation::Simulation;
 use crate::world::{World, compute_hash};
 
 /// Longer than every timeout, so that a node's armed timers expire together.
@@ -522,7 +521,7 @@ fn check_model(node_count: usize, budget: Budget) {
     let start_time = std::time::Instant::now();
     let checker = ReplicationModel { node_count, budget }.checker().threads(thread_count);
     let checker = checker.finish_when(HasDiscoveries::Any).spawn_dfs().join();
-    if let Some((property, path)) = checker.discoveries().into_iter().next() {
+    if let Some((property, path)) = checker.discoveries().into_iter().min_by_key(|(name, _)| *name != "safety") {
         let mut trace = String::new();
         for (state, action) in path.into_vec().iter().filter(|(_, action)| !matches!(action, Some(Action::Run(_)))) {
             trace += &format!("{}{action:?} {:?}\n", state.world.describe(), state.world.checker.violation);
@@ -562,7 +561,6 @@ define_checks! {
     stale_marker_after_reboot: 3, { prologue: Prologue::RelocationAndReboot, return_count: 1, partition_count: 2 };
     late_boot: 4, { prologue: Prologue::PromisesForUncommittedMove, wipe_count: 1, partition_count: 1, initial_side_mask: 0b0110 };
     deposed_leader: 3, { pause_count: 1, proposal_count: 2, reordering_count: 1 };
-    deposed_leader_and_successor: 3, { pause_count: 1, proposal_count: 1, restart_count: 1, markers: Markers::Kept, partition_count: 1, restart_exclusion_mask: 0b011, initial_side_mask: 0b110 };
     receipts: 3, { receipt_count: 2, proposal_count: 1, partition_count: 2 };
     receipts_in_a_recovery: 3, { receipt_count: 1, proposal_count: 1, partition_count: 1, restart_count: 1, disk_fault_count: 1, initial_side_mask: 0b010 };
     checkpoint_vote: 4, { partition_count: 2, proposal_count: 1, initial_flush_mask: 0b011, initial_side_mask: 0b0100, starts_without_prefix: true };

@@ -320,7 +320,7 @@ impl Node {
         }
     }
 
-    /// Notifies the former members that this node hears, under the boots that it knows.
+    /// Notifies the former members and polls the unlisted ones that this node hears, under the boots that it knows.
     pub fn notify_former_members(&mut self) {
         let (is_silent, known_boots) = (self.host.is_silent, self.host.known_boots);
         let find_member = |node_id: NodeId| {
@@ -329,7 +329,10 @@ impl Node {
         };
         match &mut self.slot {
             Slot::Empty => {}
-            Slot::Replica(replica) => replica.notify_former_members(find_member, &mut self.host),
+            Slot::Replica(replica) => {
+                replica.notify_former_members(find_member, &mut self.host);
+                replica.poll_readdressed_members(find_member, &mut self.host);
+            }
             Slot::Tombstone(tombstone) => _ = tombstone.notify_former_members(find_member, &mut self.host),
         }
     }
