@@ -561,6 +561,7 @@ define_checks! {
     stale_marker_after_reboot: 3, { prologue: Prologue::RelocationAndReboot, return_count: 1, partition_count: 2 };
     late_boot: 4, { prologue: Prologue::PromisesForUncommittedMove, wipe_count: 1, partition_count: 1, initial_side_mask: 0b0110 };
     deposed_leader: 3, { pause_count: 1, proposal_count: 2, reordering_count: 1 };
+    successor_beside_deposed_leader: 3, { proposal_count: 1, restart_count: 1, markers: Markers::Kept, partition_count: 1, restart_exclusion_mask: 0b011, initial_side_mask: 0b110 };
     receipts: 3, { receipt_count: 2, proposal_count: 1, partition_count: 2 };
     receipts_in_a_recovery: 3, { receipt_count: 1, proposal_count: 1, partition_count: 1, restart_count: 1, disk_fault_count: 1, initial_side_mask: 0b010 };
     checkpoint_vote: 4, { partition_count: 2, proposal_count: 1, initial_flush_mask: 0b011, initial_side_mask: 0b0100, starts_without_prefix: true };
