@@ -50,10 +50,9 @@ impl FileSystem for RealFileSystem {
 
     fn get_disk_space(&self, path: &Path) -> io::Result<DiskSpace> {
         let status = rustix::fs::statvfs(path)?;
-        Ok(DiskSpace {
-            available_bytes: status.f_bavail.saturating_mul(status.f_frsize),
-            total_bytes: status.f_blocks.saturating_mul(status.f_frsize),
-        })
+        let [available_bytes, total_bytes] =
+            [status.f_bavail, status.f_blocks].map(|block_count| block_count.saturating_mul(status.f_frsize));
+        Ok(DiskSpace { available_bytes, total_bytes }.limit_by_inodes(status.f_favail, status.f_files))
     }
 }
 

@@ -20,6 +20,12 @@ pub struct DiskSpace {
 }
 
 impl DiskSpace {
+    /// Limits the free share of the bytes to that of the inodes. A file system without a limit has an `inode_count` of 0.
+    pub(crate) fn limit_by_inodes(self, free_inode_count: u64, inode_count: u64) -> Self {
+        let max_bytes = (u128::from(self.total_bytes) * u128::from(free_inode_count)).checked_div(inode_count.into());
+        Self { available_bytes: max_bytes.unwrap_or(u128::MAX).min(self.available_bytes.into()) as u64, ..self }
+    }
+
     pub fn needs_warning(self) -> bool {
         self.available_bytes < (3 * self.get_reserved_bytes()).max(self.total_bytes / 10)
     }
@@ -134,6 +140,14 @@ impl File for LimitedFile {
 mod tests {
     use super::*;
     use crate::{MemoryFileSystem, is_disk_full};
+
+    #[test]
+    fn a_disk_without_free_inodes_is_full() {
+        let space = DiskSpace { available_bytes: 800, total_bytes: 1000 };
+        for (free_inode_count, inode_count, expected) in [(0, 0, 800), (90, 100, 800), (25, 100, 250), (0, 100, 0)] {
+            assert_eq!(space.limit_by_inodes(free_inode_count, inode_count).available_bytes, expected);
+        }
+    }
 
     #[test]
     fn the_warning_comes_first_then_admission_stops_and_the_reserve_stays() {
