@@ -72,7 +72,11 @@ impl DataDirectory {
         // Before any other write, so that an earlier release refuses the directory instead of misreading it.
         if found_version != Some(LAYOUT_VERSION) {
             let identity = Identity { layout_version: LAYOUT_VERSION, server_id: server_id.0 };
-            file_system.sync_directory(get_parent_directory(&path))?;
+            match file_system.sync_directory(get_parent_directory(&path)) {
+                // A parent with mode 0711 cannot be opened.
+                Err(error) if error.kind() == io::ErrorKind::PermissionDenied => rustix::fs::syncfs(&lock)?,
+                result => result?,
+            }
             write_file_atomically(&*file_system, &identity_path, toml::to_string(&identity)?.as_bytes())?;
         }
         Ok(Self { file_system, path, lock })

@@ -87,6 +87,7 @@ struct FullDisk {
     name_part: &'static str,
     has_space: AtomicBool,
     is_reported_as_full: bool,
+    unreadable_directory: Option<std::path::PathBuf>,
     refusal_count: AtomicUsize,
 }
 
@@ -120,6 +121,9 @@ impl FileSystem for FullDisk {
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
+        if self.unreadable_directory.as_deref() == Some(path) {
+            return Err(io::ErrorKind::PermissionDenied.into());
+        }
         RealFileSystem.sync_directory(path)
     }
 
@@ -234,4 +238,14 @@ fn a_start_that_waits_for_space_ends_on_a_drain_request() {
     wait_until("the write is repeated", || disk.refusal_count.load(Relaxed) >= 2);
     server.request_drain();
     assert!(server.wait_for_exit().unwrap().contains("--data-directory was full"));
+}
+
+#[test]
+fn a_first_start_needs_no_read_permission_for_the_parent_of_the_data_directory() {
+    let directory = tempfile::tempdir().unwrap();
+    std::fs::create_dir(directory.path().join("0")).unwrap();
+    let unreadable_directory = Some(directory.path().canonicalize().unwrap());
+    let disk = Arc::new(FullDisk { has_space: true.into(), unreadable_directory, ..FullDisk::default() });
+    TestServer::start_with_io(&build_options(1, directory.path())[0], Arc::new(FullDiskIo(disk)))
+        .wait_for_success("/metrics");
 }
