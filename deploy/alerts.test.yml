@@ -24,6 +24,9 @@ tests:
       - { series: 'framelog_client_address_duplicate{instance="healthy"}', values: 0x20 }
       - { series: 'framelog_drain_blocked{instance="failing"}', values: 1x20 }
       - { series: 'framelog_drain_blocked{instance="healthy"}', values: 0x20 }
+      - { series: 'framelog_gateway_certificate_expiry_seconds{instance="failing"}', values: 86400x20 }
+      - { series: 'framelog_gateway_certificate_expiry_seconds{instance="healthy"}', values: 864000x20 }
+      - { series: 'framelog_gateway_certificate_expiry_seconds{instance="healthy-without"}', values: 0x20 }
       - { series: 'framelog_unhealthy{instance="failing"}', values: 1x20 }
       - { series: 'framelog_unhealthy{instance="healthy"}', values: 0x17 1x2 }
       - { series: 'framelog_false_suspicions_total{instance="failing"}', values: 0+1x60 }
@@ -82,6 +85,11 @@ tests:
         exp_alerts:
           - exp_labels: { instance: failing, severity: critical }
             exp_annotations: { summary: "No server takes over what failing holds, and killing it would lose that." }
+      - alertname: FramelogCertificateExpiring
+        eval_time: 1m
+        exp_alerts:
+          - exp_labels: { instance: failing, severity: critical }
+            exp_annotations: { summary: "The gateway certificate of failing expires within two days, or has expired." }
       - alertname: FramelogUnhealthy
         eval_time: 5m
         exp_alerts:

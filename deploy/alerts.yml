@@ -63,6 +63,10 @@ groups:
         for: 1m
         labels: { severity: warning }
         annotations: { summary: "The disk of {{ $labels.instance }} is almost full." }
+      - alert: FramelogCertificateExpiring
+        expr: (framelog_gateway_certificate_expiry_seconds > 0) - time() < 2 * 86400
+        labels: { severity: critical }
+        annotations: { summary: "The gateway certificate of {{ $labels.instance }} expires within two days, or has expired." }
       - alert: FramelogWalQuarantined
         expr: framelog_wal_quarantined_bytes > 0
         for: 2m

@@ -1,6 +1,7 @@
 //! The TLS configuration of both transports.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicI64, Ordering};
 
 use anyhow::{Context, Result, ensure};
 use tokio_rustls::TlsAcceptor;
@@ -15,6 +16,13 @@ use crate::CertificateFiles;
 
 /// Browsers accept a certificate by its hash only if it is valid for at most 14 days.
 const SELF_SIGNED_VALIDITY_DAYS: u32 = 13;
+
+static CERTIFICATE_EXPIRY_UNIX_S: AtomicI64 = AtomicI64::new(0);
+
+/// Returns when the certificate that this process has last loaded from a file expires, or 0 if it has loaded none.
+pub fn get_certificate_expiry_unix_s() -> i64 {
+    CERTIFICATE_EXPIRY_UNIX_S.load(Ordering::Relaxed)
+}
 
 pub(crate) struct Credentials {
     pub tls_config: ServerConfig,
@@ -46,9 +54,22 @@ impl Credentials {
             .with_context(|| format!("cannot read certificates from {}", certificate_path.display()))?;
         let key =
             read_key.await.with_context(|| format!("cannot read a private key from {}", private_key_path.display()))?;
+        let (_, certificate) = x509_parser::parse_x509_certificate(&chain[0])
+            .with_context(|| format!("cannot parse the first certificate in {}", certificate_path.display()))?;
+        let validity = certificate.validity().clone();
         let tls_config = build_tls_config(chain, key).with_context(|| {
             format!("cannot use {} with {}", certificate_path.display(), private_key_path.display())
         })?;
+        // A refusal would take the server from its native players too, and could not help a running one.
+        if !validity.is_valid() {
+            tracing::error!(
+                path = %certificate_path.display(),
+                not_before = %validity.not_before,
+                not_after = %validity.not_after,
+                "browsers cannot connect, because the gateway's certificate has expired or is not valid yet"
+            );
+        }
+        CERTIFICATE_EXPIRY_UNIX_S.store(validity.not_after.timestamp(), Ordering::Relaxed);
         let web_socket_acceptor = Some(Arc::new(tls_config.clone()).into());
         Ok(Self { tls_config, web_socket_acceptor, certificate_hash: String::new() })
     }

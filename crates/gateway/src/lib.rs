@@ -14,12 +14,13 @@ mod stateless_reset;
 mod web_socket;
 mod web_transport;
 
-use std::net::{SocketAddr, UdpSocket};
+use std::net::SocketAddr;
 use std::path::PathBuf;
 use std::sync::{Arc, RwLock, mpsc};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use framelog_net::{bind_tcp_listener, bind_udp_socket};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
@@ -28,6 +29,7 @@ use tokio::task::AbortHandle;
 use wtransport::quinn::{Endpoint, TokioRuntime};
 
 use crate::certificate::Credentials;
+pub use crate::certificate::get_certificate_expiry_unix_s;
 pub use crate::stateless_reset::StatelessResetKey;
 
 /// How long a browser may take from its first packet to the server's answer to a hello, which only a token gets.
@@ -147,9 +149,11 @@ async fn start_listeners(config: GatewayConfig) -> Result<Listeners> {
     let credentials = Credentials::load(config.certificate_files.as_ref()).await?;
     let describe_failure =
         |protocol| format!("cannot bind {protocol} address {} for the gateway", config.listen_address);
-    let listener = TcpListener::bind(config.listen_address).await.with_context(|| describe_failure("TCP"))?;
+    let listener = bind_tcp_listener(config.listen_address)
+        .and_then(TcpListener::from_std)
+        .with_context(|| describe_failure("TCP"))?;
     let address = listener.local_addr()?;
-    let socket = UdpSocket::bind(address).with_context(|| describe_failure("UDP"))?;
+    let socket = bind_udp_socket(address).with_context(|| describe_failure("UDP"))?;
     let (endpoint_config, server_config) =
         (config.stateless_reset_key.build_endpoint_config(), web_transport::build_config(address, &credentials));
     let endpoint = Endpoint::new(endpoint_config, Some(server_config), socket, Arc::new(TokioRuntime))?;

@@ -189,6 +189,9 @@ async fn certificate_files_enable_tls_for_web_socket() {
     assert!(Gateway::start(config.clone()).await.unwrap_err().to_string().contains("cannot use"));
     std::fs::write(&files.private_key_path, identity.private_key().to_secret_pem()).unwrap();
     let gateway = Gateway::start(config).await.unwrap();
+    let now_s = wtransport::tls::self_signed::time::OffsetDateTime::now_utc().unix_timestamp();
+    let remaining_days = (framelog_gateway::get_certificate_expiry_unix_s() - now_s) / 86_400;
+    assert!((13..=14).contains(&remaining_days), "{remaining_days}");
 
     let mut roots = RootCertStore::empty();
     roots.add(certificate.der().to_vec().into()).unwrap();

@@ -1,11 +1,13 @@
 //! Batched, non-blocking datagram I/O for Linux.
 
+mod bind;
 mod reply_source;
 mod socket;
 mod udp;
 mod wait;
 mod xdp;
 
+pub use bind::{bind_tcp_listener, bind_udp_socket};
 pub use reply_source::has_several_source_addresses;
 pub use socket::{DatagramSocket, RECEIVE_BATCH_SIZE};
 pub use udp::BatchedUdpSocket;

@@ -6,14 +6,12 @@ use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
 use std::{io, mem, ptr};
 
 use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
-use socket2::{Domain, Protocol, Socket, Type};
+use socket2::Socket;
 
 use crate::reply_source::ReplySources;
-use crate::{DatagramSocket, RECEIVE_BATCH_SIZE};
+use crate::{DatagramSocket, RECEIVE_BATCH_SIZE, bind_udp_socket};
 
 const SEND_BATCH_SIZE: usize = 64;
-/// About 50 ms of traffic at full load, counted with the kernel's overhead per datagram.
-const SOCKET_BUFFER_BYTES: usize = 8 << 20;
 
 /// A socket address in the kernel's layout.
 #[derive(Clone, Copy)]
@@ -106,21 +104,10 @@ pub struct BatchedUdpSocket {
 impl BatchedUdpSocket {
     /// Binds to `address`. The unspecified IPv6 address accepts IPv4 too.
     pub fn bind(address: SocketAddr) -> io::Result<Self> {
-        let socket = Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), Some(Protocol::UDP))?;
-        if address.is_ipv6() {
-            socket.set_only_v6(false)?;
-        }
-        // The forcing options exceed net.core.rmem_max and wmem_max, but need CAP_NET_ADMIN.
-        if set_socket_option(&socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, &(SOCKET_BUFFER_BYTES as i32)).is_err() {
-            socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-        }
-        if set_socket_option(&socket, libc::SOL_SOCKET, libc::SO_SNDBUFFORCE, &(SOCKET_BUFFER_BYTES as i32)).is_err() {
-            socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
-        }
+        let socket = Socket::from(bind_udp_socket(address)?);
         // Every datagram fits the smallest MTU. One that may not be fragmented needs no IPv4 identification, which
         // the kernel would draw from a table that all cores share.
         set_socket_option(&socket, libc::IPPROTO_IP, libc::IP_MTU_DISCOVER, &libc::IP_PMTUDISC_PROBE)?;
-        socket.bind(&address.into())?;
         let local_address = socket.local_addr()?.as_socket().expect("an IP socket has an IP address");
         let mut receive_messages = MessageArray::allocate();
         let mut receive_buffers = vec![[0; MAX_DATAGRAM_BYTES]; RECEIVE_BATCH_SIZE];

@@ -261,6 +261,8 @@ pub(crate) fn encode_metrics(snapshots: Vec<Option<ThreadSnapshot>>, http: &Http
         "1 if the start before those found synced writes missing",
         disk.is_outdated.clone(),
     );
+    let expiry = ConstGauge::new(framelog_gateway::get_certificate_expiry_unix_s());
+    registry.register("gateway_certificate_expiry_seconds", "Unix time; 0 without a certificate file", expiry);
     let dropped_line_count = ConstCounter::new(crate::logging::get_dropped_line_count());
     registry.register("dropped_log_lines", "Log lines that standard error did not take", dropped_line_count);
     registry.register_collector(Box::new(ThreadCollector(snapshots)));

@@ -81,8 +81,8 @@ pub async fn serve(
         () = wait_for_stop_request() => bail!("the server was stopped while the disk of --data-directory was full"),
     };
     let api_address = config.api_listen_address;
-    let listener = TcpListener::bind(api_address)
-        .await
+    let listener = framelog_net::bind_tcp_listener(api_address)
+        .and_then(TcpListener::from_std)
         .with_context(|| format!("cannot bind TCP address {api_address} of --api-listen"))?;
     let cluster_config = ClusterConfig {
         seed_addresses: Vec::new(),
