@@ -154,3 +154,31 @@ fn the_promises_of_a_recovery_by_all_refuse_a_node_that_returns_to_its_first_dis
     simulation.cut_power(1);
     return_to_first_disk(&mut simulation);
 }
+
+/// Node 2 elects node 1 while node 0 is paused, and forgets that vote in a restart before it has an entry of node 1.
+fn forget_vote() -> Simulation {
+    let mut simulation = Simulation::start(3);
+    simulation.is_player_connected = false;
+    simulation.is_paused[0] = true;
+    simulation.wait_until(|simulation| simulation.get_replica(1).is_leader());
+    simulation.isolate(1);
+    simulation.kill(2);
+    simulation
+}
+
+#[test]
+fn a_successor_acknowledges_nothing_for_the_voter_that_has_deposed_the_leader() {
+    let mut simulation = forget_vote();
+    simulation.is_paused[0] = false;
+    simulation.play_frames(20);
+    assert_eq!(simulation.get_recovery_rule(0), Some(RecoveryRule::Majority));
+}
+
+#[test]
+fn a_successor_does_not_vote_again_in_the_term_of_its_forgotten_vote() {
+    let mut simulation = forget_vote();
+    simulation.is_paused[0] = false;
+    simulation.kill(0);
+    simulation.wait_for_commit();
+    assert_eq!(simulation.get_recovery_rule(0), Some(RecoveryRule::Majority));
+}
