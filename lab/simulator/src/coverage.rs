@@ -44,7 +44,7 @@ impl Coverage {
         self.add_count("room.takeovers", room.takeover_total);
         self.add_count("room.recoveries_by_all_replicas", room.recovery_by_all_replicas_total);
         self.add_count("room.recoveries_by_majority", room.recovery_by_majority_total);
-        self.add_count("room.lost", room.lost_room_total);
+        self.add_count("room.lost", metrics.cluster.lost_room_total);
         self.add_count("room.expired_seats", room.expired_seat_total);
         self.add_count("room.schedule_rebases", room.rebase_total);
         self.add_count("room.relayed_messages", room.relayed_message_total);

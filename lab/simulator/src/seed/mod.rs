@@ -11,6 +11,7 @@ mod lost_keys;
 mod majority;
 mod page_reader;
 mod random;
+mod restored_disks;
 mod shape;
 mod stalls;
 mod summary;
@@ -191,6 +192,11 @@ fn run_phases(
     if random.draw_bool(0.03) {
         simulation.wipe_majority()?;
         return simulation.check_served_results().map(|()| Ending::Interrupted);
+    }
+    // The backend's checks of keys and results assume one damaged disk.
+    let mut restore_random = simulation.scenario.derive_stream("restored_disks", 0);
+    if !variation.has_backend && restore_random.draw_bool(0.06) {
+        return simulation.restore_disks(&mut restore_random).map(|()| Ending::Interrupted);
     }
     if random.draw_bool(0.4) {
         outcome.resume_after_loss_us = simulation.lose_server(has_reliable_players)?;
