@@ -35,8 +35,6 @@ pub struct RoomCounters {
     pub recovery_by_all_replicas_total: u64,
     /// Recoveries by two voters or their verified successors.
     pub recovery_by_majority_total: u64,
-    /// Rooms of which every member has answered, and none can have all committed entries.
-    pub lost_room_total: u64,
 }
 
 pub trait Host: framelog_replication::Host {

@@ -4,7 +4,7 @@
 //! stop a room whose disks have lost frames. It has no other part in a recovery.
 
 use framelog_protocol::{Receipt, SeatSet};
-use framelog_replication::{LossCause, ProvenPrefix, Replica};
+use framelog_replication::{ProvenPrefix, Replica};
 
 use crate::Host;
 use crate::message::RoomMessage;
@@ -16,7 +16,6 @@ pub(crate) struct ReceiptVerifier {
     /// The seats that have sent an invalid receipt. They get no second guess at a tag.
     ignored_seats: SeatSet,
     next_forward_us: u64,
-    has_counted_loss: bool,
 }
 
 impl ReceiptVerifier {
@@ -41,17 +40,6 @@ impl ReceiptVerifier {
         if now_us >= self.next_forward_us {
             self.next_forward_us = now_us + FORWARD_INTERVAL_US;
             forward_missing_prefix(replica, host);
-        }
-    }
-
-    /// Counts the room as lost, once and at one replica, if every node has answered and none can have all committed entries.
-    pub fn count_lost_room(&mut self, replica: &Replica, host: &mut impl Host) {
-        if let Some(loss) = replica.get_loss().filter(|loss| loss.holder_id == host.get_local().id)
-            && matches!(loss.cause, LossCause::MissingPrefix | LossCause::DamagedDisks)
-            && !std::mem::replace(&mut self.has_counted_loss, true)
-        {
-            tracing::error!(cause = ?loss.cause, loss.commit_length, "the room is lost: no replica has a usable log");
-            host.get_counters().lost_room_total += 1;
         }
     }
 }

@@ -185,7 +185,6 @@ impl Room {
     pub(super) fn advance_without_leader(&mut self, now_us: u64, host: &mut impl Host) {
         // A restarted peer is known only from its answer.
         self.presence.update_peer_contact(now_us, &self.replica, host);
-        self.cold.receipts.count_lost_room(&self.replica, host);
     }
 
     #[cold]

@@ -65,7 +65,7 @@ fn a_player_who_returns_within_300_ms_stops_a_short_log_and_the_room_counts_as_l
         game.world.run_for_ms(absence_ms);
         game.set_links_up(true);
         game.assert_paused_for_ms(25_000);
-        let count_lost_rooms = |node| game.world.get_node(node).get_metrics().room_counters.lost_room_total;
+        let count_lost_rooms = |node| game.world.get_node(node).get_metrics().cluster.lost_room_total;
         let lost_counts = [0, 1, 2].map(count_lost_rooms);
         assert_eq!(lost_counts.iter().max(), Some(&1), "{lost_counts:?} for {:?}", (absence_ms, is_disk_lost));
     }
