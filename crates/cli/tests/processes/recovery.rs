@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use framelog_client::{RequestSource, SessionConfig, UdpSession};
-use framelog_runner::{ClusterOptions, Emulation, LocalCluster};
+use framelog_runner::{ApiCallError, ClusterOptions, Emulation, LocalCluster};
 use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, PacketEffect, RemoteSet, RestartDisk};
 use framelog_server::api::CreateRoomRequest;
 
@@ -65,7 +65,7 @@ fn play_until_frame(session: &mut UdpSession, frame_count: u32) {
 }
 
 #[test]
-fn the_api_serves_no_result_that_a_recovery_from_an_old_disk_discards() {
+fn a_result_that_only_two_replicas_have_outlasts_an_old_disk() {
     let mut cluster = start_cluster();
     let room = cluster.get_api_client(0).create_room(&build_request(1), None).unwrap();
     let mut session = UdpSession::connect(&room.tokens[0], SessionConfig::default()).unwrap();
@@ -79,20 +79,31 @@ fn the_api_serves_no_result_that_a_recovery_from_an_old_disk_discards() {
     let (lagging, follower) = ((leader + 1) % 3, (leader + 2) % 3);
     cluster.kill_server(lagging);
     cluster.snapshot_disk(leader, 0).unwrap();
-    let response = cluster.get_api_client(leader).end_room(&room.room_id);
-    assert!(response.is_err(), "only two replicas and no player have this result: {response:?}");
+    let result = cluster.get_api_client(leader).end_room(&room.room_id).unwrap().result.unwrap();
 
     cluster.kill_server(follower);
+    // No marker shows that this disk is old, and the player has no receipt for the end.
+    cluster.power_off_server(leader);
     cluster.start_server(leader, RestartDisk { state: DiskState::Snapshot, snapshot_id: 0 }).unwrap();
     cluster.start_server(lagging, RestartDisk::default()).unwrap();
-    play_until_frame(&mut session, silent_frame + 60);
+    wait_until("the old disk is in use", || cluster.get_api_client(leader).fetch_metrics().is_ok());
     let api_client = cluster.get_api_client(leader).clone();
-    let request = std::thread::spawn(move || api_client.end_room(&room.room_id));
+    let room_id = room.room_id.clone();
+    let request = std::thread::spawn(move || api_client.end_room(&room_id));
     wait_until("the API answers", || {
         play_until_frame(&mut session, 0);
         request.is_finished()
     });
-    assert!(request.join().unwrap().unwrap().frame_count >= silent_frame + 60);
+    let response = request.join().unwrap();
+    assert!(matches!(response, Err(ApiCallError::Refused { status: 503, .. })), "{response:?}");
+
+    cluster.start_server(follower, RestartDisk::default()).unwrap();
+    for index in 0..3 {
+        wait_until("the result is served again", || {
+            let response = cluster.get_api_client(index).inspect_room(&room.room_id);
+            response.inspect(|room| assert_eq!(room.result.as_ref(), Some(&result))).is_ok()
+        });
+    }
 }
 
 #[test]
@@ -102,7 +113,8 @@ fn the_only_log_of_a_room_has_three_copies_again_once_all_servers_are_ready() {
     let room_id = cluster.get_api_client(0).create_room(&build_request(2), None).unwrap().room_id;
     let survivor = cluster.find_leader(&room_id).unwrap();
     (0..3).for_each(|index| cluster.kill_server(index));
-    // The snapshot is the disk of a server that never received the room.
+    // Without its marker, the snapshot is the disk of a server that never received the room.
+    cluster.power_off_server((survivor + 1) % 3);
     for (offset, state) in [DiskState::Intact, DiskState::Snapshot, DiskState::Empty].into_iter().enumerate() {
         cluster.start_server((survivor + offset) % 3, RestartDisk { state, snapshot_id: 0 }).unwrap();
     }
