@@ -263,7 +263,8 @@ impl App {
                     ClientEvent::MatchEnded { frame_count },
                     Some(Outcome::Ended { knockout_count: self.knockout_count }),
                 ),
-                Event::Failed(SessionError::Refused(refusal)) => {
+                // A lost room ends the match for all its clients, like a timeout.
+                Event::Failed(SessionError::Refused(refusal)) if refusal != Refusal::RoomLost => {
                     let reason = match refusal {
                         Refusal::SeatExpired => RefusalReason::SeatExpired,
                         Refusal::SeatLeft => RefusalReason::SeatLeft,
