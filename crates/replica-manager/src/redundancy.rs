@@ -6,6 +6,7 @@
 //! between them. See journal/copies-that-count.md.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 
 use framelog_cluster::Cluster;
 use framelog_peer::Peer;
@@ -36,8 +37,8 @@ pub(crate) enum CopyDefect {
 /// What peers have reported, each with its expiry.
 #[derive(Debug, Default)]
 pub(crate) struct Redundancy {
-    /// Keyed by the reporter and the member that it suspects.
-    suspicions: FxHashMap<(MemberId, MemberId), u64>,
+    /// Keyed by the reporter and the member that it suspects. Each lasts from the first report until the expiry.
+    suspicions: FxHashMap<(MemberId, MemberId), Range<u64>>,
     /// Keyed by the leader and a room that it led when it confirmed.
     drain_confirmations: FxHashMap<(MemberId, RoomId), u64>,
     /// The seats that a voter hears, keyed by that voter and the room.
@@ -51,13 +52,20 @@ impl Redundancy {
         self.suspicions.contains_key(&(first, second)) || self.suspicions.contains_key(&(second, first))
     }
 
+    /// Returns since when a link between `voter_id` and another voter of the room has been reported as down. Followers get
+    /// these reports too, so a new leader does not start the count again.
+    pub fn find_disconnection_us(&self, summary: RoomSummary, voter_id: MemberId) -> Option<u64> {
+        let links = summary.get_replica().get_members().flat_map(|other| [(voter_id, other.id), (other.id, voter_id)]);
+        links.filter_map(|link| Some(self.suspicions.get(&link)?.start)).min()
+    }
+
     /// Returns how many reports name a link of `member_id`.
     pub fn count_suspicions(&self, member_id: MemberId) -> usize {
         self.suspicions.keys().filter(|(reporter, suspect)| [*reporter, *suspect].contains(&member_id)).count()
     }
 
     pub fn add_suspicion(&mut self, now_us: u64, reporter_id: MemberId, suspect_id: MemberId) {
-        self.suspicions.insert((reporter_id, suspect_id), now_us + REPORT_LIFETIME_US);
+        self.suspicions.entry((reporter_id, suspect_id)).or_insert(now_us..now_us).end = now_us + REPORT_LIFETIME_US;
     }
 
     pub fn add_drain_confirmation(&mut self, now_us: u64, leader_id: MemberId, room_id: RoomId) {
@@ -182,7 +190,7 @@ impl Redundancy {
             return Vec::new();
         }
         let previous_us = std::mem::replace(&mut self.sent_us, now_us);
-        self.suspicions.retain(|_, expiry_us| now_us < *expiry_us);
+        self.suspicions.retain(|_, time_us| now_us < time_us.end);
         self.drain_confirmations.retain(|_, expiry_us| now_us < *expiry_us);
         self.heard_players.retain(|_, (_, expiry_us)| now_us < *expiry_us);
         let peers = view.detector.get_peers().filter(|peer| peer.is_monitored(now_us));

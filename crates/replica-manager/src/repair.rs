@@ -182,7 +182,11 @@ impl Repair {
                 return None;
             }
             let has_unusable_address = is_unreached || cluster.has_unusable_address(member);
-            let since_us = peer.suspected_since_us.or(peer.unfit_since_us).unwrap_or(degraded_since_us);
+            let disconnected_us = redundancy
+                .find_disconnection_us(summary, member.id)
+                .filter(|_| defect == Some(CopyDefect::Disconnected));
+            let since_us =
+                peer.suspected_since_us.or(peer.unfit_since_us).or(disconnected_us).unwrap_or(degraded_since_us);
             let is_due = match defect {
                 _ if peer.condition.is_draining || is_unstable => true,
                 Some(CopyDefect::Suspected | CopyDefect::Disconnected) => now_us > since_us + ABSENCE_TIMEOUT_US,
