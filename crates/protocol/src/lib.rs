@@ -5,6 +5,7 @@
 
 mod action;
 mod address;
+mod annotation;
 mod cadence;
 mod chain;
 mod channel;
@@ -36,6 +37,7 @@ mod welcome_cookie;
 
 pub use action::{Action, MAX_COMMAND_BYTES, MAX_OUTCOME_BYTES, SeatStats};
 pub use address::{AddressList, BootstrapAddress, NamedAddress, ServerAddress};
+pub use annotation::{Annotation, FrameTiming};
 pub use cadence::{Cadence, count_predictable_frames};
 pub use chain::{INITIAL_CHAIN_HASH, extend_chain_hash};
 pub use channel::{Channel, ConnectionId, MAX_MESSAGE_BYTES, PacketKind, UPSTREAM_OVERHEAD_BYTES, WIRE_VERSION};

@@ -3,12 +3,8 @@
 //! Each replica counts both on its own clock. While one matters, the replica also writes it to its disk and reports it
 //! to the others. Each value is a lower bound, so they merge by their maximum.
 
-mod late_frames;
-
 use framelog_replication::Replica;
 
-use self::late_frames::LateFrames;
-pub(crate) use self::late_frames::{LateFrame, MIN_LATENESS_US};
 use crate::Host;
 use crate::local_state::LocalRoomState;
 use crate::message::RoomMessage;
@@ -27,7 +23,6 @@ pub(crate) enum Milestone {
 pub(crate) struct Ages {
     /// The local time of each milestone, which can precede the start of the clock.
     times_us: [Option<i64>; 2],
-    pub late_frames: LateFrames,
 }
 
 impl Milestone {

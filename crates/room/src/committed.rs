@@ -1,10 +1,10 @@
 //! The state of the match after the entries that this replica knows to be committed.
 
-use framelog_protocol::{Action, DecodeError, Entry, History, HistoryCheckpoint, SlotKinds};
+use framelog_protocol::{Action, Annotation, DecodeError, Entry, History, HistoryCheckpoint, SlotKinds};
 use framelog_replication::{EntryRun, Log, Replica};
 
 use crate::ages::{Ages, Milestone};
-use crate::frame_index::FrameIndex;
+use crate::frame_index::{FrameIndex, LateFrames};
 use crate::snapshot_index::SnapshotIndex;
 
 /// For this long a new or restored replica applies old entries rather than following the match.
@@ -122,6 +122,10 @@ impl CommittedLog {
         }
     }
 
+    pub fn get_late_frames(&self) -> &LateFrames {
+        &self.frame_index.late_frames
+    }
+
     pub fn get_snapshot_index(&self) -> Option<&SnapshotIndex> {
         self.snapshot_index.as_deref()
     }
@@ -213,7 +217,12 @@ impl CommittedLog {
                         && history.get_seats().iter().any(|state| state.absent_frame_count == 1);
                     continue;
                 }
-                Entry::Internal => changes.has_new_status = true,
+                Entry::Internal => match Annotation::decode(payload) {
+                    Some(Annotation::FrameTiming(timing)) => {
+                        self.frame_index.late_frames.append_timing(history.get_frame_count(), timing)
+                    }
+                    None => changes.has_new_status = true,
+                },
                 Entry::Action { seats, action: Action::Digest(digest) } => {
                     self.snapshot_index.get_or_insert_default().insert_digest(history, seats, digest);
                 }

@@ -1,8 +1,12 @@
 //! Where in the log the frames of the last hour lie, so that a spectator's delay does not depend on the other entries.
 
+mod late_frames;
+
 use std::collections::VecDeque;
 
-use framelog_protocol::{Entry, History, RoomSettings, split_entries};
+use framelog_protocol::{Annotation, Entry, History, RoomSettings, split_entries};
+
+pub(crate) use self::late_frames::LateFrames;
 
 /// It exceeds the longest delay of a spectator.
 const HORIZON_US: u64 = 3_660_000_000;
@@ -34,13 +38,14 @@ pub(crate) struct FrameIndex {
     start: Sample,
     /// The length before the first command of frame 0, if there may be one.
     first_command_index: Option<u32>,
+    pub late_frames: LateFrames,
 }
 
 impl FrameIndex {
     /// Returns the index of a log that starts with the checkpoint `history`.
     pub fn from_checkpoint(history: &History) -> Self {
         let start = Sample::from_history(history);
-        Self { samples: [start].into(), start, first_command_index: Some(1) }
+        Self { samples: [start].into(), start, first_command_index: Some(1), late_frames: LateFrames::default() }
     }
 
     /// Notes `history`, whose newest entry is no frame.
@@ -73,21 +78,30 @@ impl FrameIndex {
     /// Takes in the entries of `stream`, which start at `first_index`, if they reach the oldest entry that is indexed.
     pub fn prepend_entries(&mut self, first_index: u32, stream: &[u8], history: &History) {
         let (settings, entry_count) = (history.get_settings(), self.start.length.saturating_sub(first_index) as usize);
-        let are_frames: Vec<bool> = split_entries(stream).flatten().take(entry_count).map(Entry::is_frame).collect();
+        let payloads = Vec::from_iter(split_entries(stream).flatten().take(entry_count));
         let is_needed = history.get_frame_count() - self.start.frame_count < settings.count_frames(HORIZON_US);
-        if entry_count == 0 || are_frames.len() < entry_count || !is_needed {
+        if entry_count == 0 || payloads.len() < entry_count || !is_needed {
             return;
         }
-        let frame_count = are_frames.iter().filter(|is_frame| **is_frame).count() as u32;
+        let frame_count = payloads.iter().filter(|payload| Entry::is_frame(payload)).count() as u32;
         let Some(frame_count) = self.start.frame_count.checked_sub(frame_count) else { return };
         self.start = Sample { frame_count, length: first_index };
         let (mut sample, mut older) = (self.start, Self { samples: [self.start].into(), ..Self::default() });
-        for is_frame in are_frames {
+        let mut timings = Vec::new();
+        for payload in payloads {
+            let is_frame = Entry::is_frame(payload);
             sample = Sample { frame_count: sample.frame_count + u32::from(is_frame), length: sample.length + 1 };
             if !is_frame {
                 older.push_sample(sample, settings);
             }
+            if let Some(Annotation::FrameTiming(timing)) = Annotation::decode(payload) {
+                timings.push((sample.frame_count, timing));
+            }
         }
+        timings
+            .into_iter()
+            .rev()
+            .for_each(|(frame_count, timing)| self.late_frames.prepend_timing(frame_count, timing));
         older.samples.into_iter().rev().for_each(|sample| self.samples.push_front(sample));
     }
 

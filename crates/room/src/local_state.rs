@@ -11,25 +11,15 @@ use framelog_replication::{MAX_NOTES_BYTES, Replica};
 use crate::Host;
 use crate::checksum_handover::DifferenceSummary;
 
-pub(crate) const MAX_LATE_FRAME_COUNT: usize = 8;
-
 const CONTACTS_INDEX: usize = 0;
 const AGREED_FRAMES_INDEX: usize = 16;
 const MILESTONE_AGES_INDEX: usize = 17;
 const RECORD_AGE_INDEX: usize = 19;
 const DIFFERENCES_INDEX: usize = 24;
-const LATE_FRAMES_INDEX: usize = 48;
-const VALUE_COUNT: usize = LATE_FRAMES_INDEX + 2 * MAX_LATE_FRAME_COUNT;
+/// Earlier releases have stored further values from index 48 on.
+const VALUE_COUNT: usize = DIFFERENCES_INDEX + DifferenceSummary::VALUE_COUNT;
 const _: () = assert!(CONTACTS_INDEX + MAX_SEAT_COUNT <= AGREED_FRAMES_INDEX);
-const _: () = assert!(DIFFERENCES_INDEX + DifferenceSummary::VALUE_COUNT <= LATE_FRAMES_INDEX);
 const _: () = assert!(5 * VALUE_COUNT <= MAX_NOTES_BYTES, "a u32 takes up to 5 bytes");
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct StoredLateFrame {
-    pub frame: u32,
-    /// By how much the frame's origin follows that of the newest frame, or 0 if this element is unused.
-    pub offset_ms: u32,
-}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct LocalRoomState {
@@ -42,7 +32,6 @@ pub(crate) struct LocalRoomState {
     /// The highest age that another replica has reported for its record in the archive.
     pub record_age_s: u32,
     pub differences: Option<DifferenceSummary>,
-    pub late_frames: [StoredLateFrame; MAX_LATE_FRAME_COUNT],
 }
 
 impl LocalRoomState {
@@ -68,7 +57,6 @@ impl LocalRoomState {
         set_values(MILESTONE_AGES_INDEX, &self.milestone_ages_ms);
         set_values(RECORD_AGE_INDEX, &[self.record_age_s]);
         self.differences.inspect(|summary| set_values(DIFFERENCES_INDEX, &summary.to_values()));
-        set_values(LATE_FRAMES_INDEX, self.late_frames.map(|late| [late.frame, late.offset_ms]).as_flattened());
         let value_count = values.iter().rposition(|value| *value != 0).map_or(0, |index| index + 1);
         let mut bytes = ArrayVec::new();
         values[..value_count].iter().for_each(|value| bytes.write_varint(*value));
@@ -84,10 +72,6 @@ impl LocalRoomState {
             milestone_ages_ms: from_fn(|index| values[MILESTONE_AGES_INDEX + index]),
             record_age_s: values[RECORD_AGE_INDEX],
             differences: DifferenceSummary::from_values(from_fn(|index| values[DIFFERENCES_INDEX + index])),
-            late_frames: from_fn(|index| StoredLateFrame {
-                frame: values[LATE_FRAMES_INDEX + 2 * index],
-                offset_ms: values[LATE_FRAMES_INDEX + 2 * index + 1],
-            }),
         }
     }
 }
@@ -100,7 +84,7 @@ mod tests {
 
     #[test]
     fn each_field_has_its_stored_index() {
-        let is_unused = |index: &u8| matches!(index, 20..24 | 42..48);
+        let is_unused = |index: &u8| (20..24).contains(index);
         let bytes = Vec::from_iter((0..64).map(|index| if is_unused(&index) { 0 } else { index + 1 }));
         let expected = LocalRoomState {
             contact_frame_counts: from_fn(|index| index as u32 + 1),
@@ -112,13 +96,9 @@ mod tests {
                 differing_seats: SeatSet(26),
                 tie_sides: from_fn(|index| (0, SeatSet(27 + index as u16))),
             }),
-            late_frames: from_fn(|index| StoredLateFrame {
-                frame: 49 + 2 * index as u32,
-                offset_ms: 50 + 2 * index as u32,
-            }),
         };
         assert_eq!(LocalRoomState::decode(&bytes), expected);
-        assert_eq!(expected.encode()[..], bytes);
+        assert_eq!(expected.encode()[..], bytes[..42]);
     }
 
     #[test]

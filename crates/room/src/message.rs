@@ -29,7 +29,6 @@ enum RoomMessageKind {
     LastFrameAge = 4,
     SpectatorDeadline = 5,
     RecordAge = 6,
-    LateFrame = 7,
     HandshakeAllowance = 8,
     Differences = 9,
     OpenReports = 10,
@@ -80,8 +79,6 @@ pub(crate) enum RoomMessage<'a> {
     SpectatorDeadline { age_ms: u32 },
     /// From a replica whose node has archived the room: the retention that has passed there.
     RecordAge { age_s: u32 },
-    /// From the leader: `frame` was committed late, `age_ms` ago.
-    LateFrame { frame: u32, age_ms: u32 },
     /// From the leader: the time that the absent browser of `seats` needs for its handshakes.
     HandshakeAllowance { seats: SeatSet, allowance_ms: u16 },
     /// From the leader.
@@ -118,7 +115,6 @@ impl<'a> RoomMessage<'a> {
             Self::Age { milestone: Milestone::LastFrame, .. } => RoomMessageKind::LastFrameAge,
             Self::SpectatorDeadline { .. } => RoomMessageKind::SpectatorDeadline,
             Self::RecordAge { .. } => RoomMessageKind::RecordAge,
-            Self::LateFrame { .. } => RoomMessageKind::LateFrame,
             Self::HandshakeAllowance { .. } => RoomMessageKind::HandshakeAllowance,
             Self::Differences(_) => RoomMessageKind::Differences,
             Self::OpenReports(_) => RoomMessageKind::OpenReports,
@@ -146,10 +142,6 @@ impl<'a> RoomMessage<'a> {
             }
             Self::Age { age_ms, .. } | Self::SpectatorDeadline { age_ms } => writer.write_varint(age_ms),
             Self::RecordAge { age_s } => writer.write_varint(age_s),
-            Self::LateFrame { frame, age_ms } => {
-                writer.write_varint(frame);
-                writer.write_varint(age_ms);
-            }
             Self::HandshakeAllowance { seats, allowance_ms } => {
                 writer.write_u16(seats.0);
                 writer.write_varint(allowance_ms);
@@ -215,7 +207,6 @@ impl<'a> RoomMessage<'a> {
             Kind::LastFrameAge => Self::Age { milestone: Milestone::LastFrame, age_ms: reader.read_varint()? },
             Kind::SpectatorDeadline => Self::SpectatorDeadline { age_ms: reader.read_varint()? },
             Kind::RecordAge => Self::RecordAge { age_s: reader.read_varint()? },
-            Kind::LateFrame => Self::LateFrame { frame: reader.read_varint()?, age_ms: reader.read_varint()? },
             Kind::HandshakeAllowance => {
                 Self::HandshakeAllowance { seats: SeatSet(reader.read_u16()?), allowance_ms: reader.read_varint()? }
             }
@@ -250,7 +241,6 @@ mod tests {
             RoomMessage::Age { milestone: Milestone::LastFrame, age_ms: 1 },
             RoomMessage::SpectatorDeadline { age_ms: 1 },
             RoomMessage::RecordAge { age_s: 1 },
-            RoomMessage::LateFrame { frame: 1, age_ms: 2 },
             RoomMessage::HandshakeAllowance { seats, allowance_ms: 300 },
             RoomMessage::ProvenPrefix(ProvenPrefix { length: 1, chain_hash: 2, epoch: 3 }),
             RoomMessage::TakeoverRequest(ClientKind::Player),

@@ -10,7 +10,6 @@ mod transitions;
 
 use framelog_replication::Replica;
 
-use crate::ages::MIN_LATENESS_US;
 use crate::agreed_frames::AgreedFrames;
 use crate::committed::{CommittedLog, LogChanges};
 use crate::delivery::{Delivery, DeliveryView, SnapshotCache};
@@ -32,8 +31,6 @@ pub struct Room {
     due_stages: StageSet,
     /// Changes with the leader, the members and the phase.
     status_version: u32,
-    /// Until this time the frames after a late one may be committed faster than the tick rate.
-    burst_end_us: u64,
     leadership: Leadership,
     committed: CommittedLog,
     relay: Relay,
@@ -69,7 +66,6 @@ impl Room {
             timers: Timers::default(),
             due_stages: StageSet::default(),
             status_version: 0,
-            burst_end_us: 0,
             cold: Box::default(),
         }
     }
@@ -165,25 +161,9 @@ impl Room {
     #[inline]
     fn apply_committed_entries(&mut self, now_us: u64, host: &mut impl Host) {
         let old_length = self.committed.get_length();
-        let (old_frame_count, old_commit_us) = (self.committed.get_frame_count(), self.committed.get_frame_commit_us());
         let changes = self.committed.update(now_us, &self.replica);
-        // A restarted replica does not know when its previous frame was committed.
-        let commit_gap_us = if changes.has_recovered {
-            u64::MAX
-        } else {
-            self.committed.get_frame_commit_us().saturating_sub(old_commit_us)
-        };
-        if commit_gap_us > MIN_LATENESS_US {
-            self.report_late_frame(now_us, old_frame_count, commit_gap_us, host);
-        }
         if changes != LogChanges::default() || self.leadership.is_outdated(&self.replica) {
-            if !self.replica.is_leader() && self.replica.get_leader().is_some() {
-                self.committed.ages.late_frames.resolve_local_frame(old_length);
-            }
             self.handle_changes(now_us, changes, host);
-        }
-        if now_us < self.burst_end_us && self.committed.get_frame_count() != old_frame_count {
-            self.store_late_frames(now_us, host);
         }
         if self.committed.get_length() != old_length && self.delivery.is_due(now_us, &self.timers) {
             self.due_stages.insert(Stage::Deliver);

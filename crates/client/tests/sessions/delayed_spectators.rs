@@ -406,8 +406,7 @@ fn follower_that_has_missed_a_pause_keeps_the_delay_of_its_burst() {
 }
 
 #[test]
-#[should_panic(expected = "the delays are")]
-fn known_issue_burst_keeps_its_delay_if_all_nodes_restart_before_a_follower_has_heard_of_it() {
+fn burst_keeps_its_delay_if_all_nodes_restart_before_a_follower_has_heard_of_it() {
     let delays_ms = [2000, 2500].map(|wait_ms| {
         measure_delay_after_missed_pause_ms(wait_ms, |world, lagging| {
             (0..3).for_each(|index| world.restart_node(index));
@@ -417,34 +416,18 @@ fn known_issue_burst_keeps_its_delay_if_all_nodes_restart_before_a_follower_has_
     assert!(delays_ms.iter().all(|delay_ms| *delay_ms >= 7800), "the delays are {delays_ms:?} ms");
 }
 
-/// The spectator gets the start of a burst early and then moves to another replica. A server of c8de75d releases every
-/// burst early, and signs no receipts.
-fn check_move_after_early_burst(has_receipts: bool) {
+#[test]
+fn spectator_that_moves_before_a_burst_neither_stalls_nor_gets_it_early() {
     let mut times_us = Default::default();
     let (mut world, lagging, first_frame) = start_match_with_missed_pause(2500, &mut times_us);
     (0..3).for_each(|index| world.restart_node(index));
     restrict_spectator(&mut world, lagging);
-    if !has_receipts {
-        world.players[2].edit_upstream =
-            Box::new(|message| (message.witness, message.receipt_tag) = Default::default());
-    }
     record_receipt_times(&mut world, 3500, &mut times_us);
-    assert!(times_us[1].len() > first_frame, "the burst was not released early");
+    assert!(times_us[1].len() <= first_frame, "the burst was released early");
     restrict_spectator(&mut world, (lagging + 1) % 3);
     let move_us = world.now_us;
     world.measure_for_ms(3000);
     let stall_us = world.players[2].stats.first_receipt_us.unwrap() - move_us;
     assert!(stall_us < MAX_GAP_US, "the spectator stalls for {stall_us} us");
     assert_even_playback(&world);
-}
-
-#[test]
-fn spectator_that_got_a_burst_early_does_not_stall_at_another_replica() {
-    check_move_after_early_burst(true);
-}
-
-#[test]
-#[should_panic(expected = "the spectator stalls")]
-fn known_issue_spectator_that_got_a_burst_early_without_receipts_does_not_stall_at_another_replica() {
-    check_move_after_early_burst(false);
 }

@@ -131,7 +131,6 @@ impl Node {
         room.remove_idle_connections(now_us);
         room.discard_old_checksums();
         room.discount_clock_drift(now_us, &self.context.get_host(slot.room_id));
-        room.store_late_frames(now_us, &mut self.context.get_host(slot.room_id));
         let is_local_or_departed =
             |node_id| node_id == self.context.get_local().id.node_id || self.cluster.has_node_departed(node_id);
         room.set_last_replica(

@@ -12,7 +12,6 @@ use framelog_replication::{Log, Replica};
 
 use super::path::Path;
 use super::send_window::{SendWindow, SpanKind};
-use super::spectators::PlaybackStart;
 use crate::message::Sender;
 use crate::sequencer::{Schedule, get_presence_timeout_us};
 use crate::{Host, TrafficClass, TrafficContent};
@@ -66,9 +65,6 @@ struct ColdState {
     is_confirmed: bool,
     /// When the budget for transfers is full again.
     transfer_budget_full_us: u64,
-    /// The highest length that a delayed spectator has been sent, or has shown a receipt for.
-    proven_length: u32,
-    playback_start: Option<PlaybackStart>,
 }
 
 #[derive(Debug)]
@@ -81,7 +77,6 @@ pub(super) struct Connection {
     /// Whether an upstream message has proved that the hello was not a replay.
     is_established: bool,
     wants_relay: bool,
-    needs_receipts: bool,
     awaits_snapshot: bool,
     needs_answer: bool,
     /// The stream began without a request, at an estimate of the client's length.
@@ -129,7 +124,6 @@ impl Connection {
             claim_count: cookie.claim_count,
             is_established: false,
             wants_relay: false,
-            needs_receipts: hello.grant != Grant::Spectator { delay_ms: 0 },
             awaits_snapshot: false,
             needs_answer: false,
             is_unsolicited: false,
@@ -155,8 +149,6 @@ impl Connection {
                 cookie_serial: cookie.serial,
                 is_confirmed: false,
                 transfer_budget_full_us: 0,
-                proven_length: 0,
-                playback_start: None,
             }),
         }
     }
@@ -204,21 +196,6 @@ impl Connection {
 
     pub fn get_last_received_us(&self) -> u64 {
         self.last_received_us
-    }
-
-    /// Returns a length that some replica has released to this delayed spectator. Its acknowledgements could be false.
-    pub fn get_proven_length(&self) -> u32 {
-        if self.is_delayed_spectator() { self.cold.proven_length } else { 0 }
-    }
-
-    pub fn get_playback_start(&self) -> Option<PlaybackStart> {
-        if self.is_delayed_spectator() { self.cold.playback_start } else { None }
-    }
-
-    pub fn set_playback_start(&mut self, playback_start: Option<PlaybackStart>) {
-        if self.is_delayed_spectator() {
-            self.cold.playback_start = playback_start;
-        }
     }
 
     pub fn find_round_trip_us(&self) -> Option<u64> {
@@ -294,11 +271,6 @@ impl Connection {
     #[inline]
     pub fn is_spectator(&self) -> bool {
         matches!(self.grant, Grant::Spectator { .. })
-    }
-
-    #[inline]
-    fn is_delayed_spectator(&self) -> bool {
-        matches!(self.grant, Grant::Spectator { delay_ms: 1.. })
     }
 
     /// Returns whether no recent request for entries has arrived.
@@ -378,12 +350,6 @@ impl Connection {
         if sequence.saturating_sub(previous_sequence) > 1 {
             self.loss_report_count = LOSS_REPORT_COUNT;
         }
-        if self.is_delayed_spectator()
-            && let Some(receipt) = upstream.get_receipt().filter(|receipt| receipt.length > self.cold.proven_length)
-            && host.verify_receipt(receipt)
-        {
-            self.cold.proven_length = receipt.length;
-        }
         // A reordered message may hold inputs that no later one repeats, but the rest of it is stale.
         if sequence == self.channel.get_highest_received_sequence() {
             self.handle_upstream(now_us, (source, byte_count), &upstream, settings, host);
@@ -444,7 +410,7 @@ impl Connection {
     pub fn send(&mut self, now_us: u64, offer: &mut Offer, host: &mut impl Host) -> Option<u64> {
         let Offer { ref mut status, replica, visible_length, schedule, ref mut cached_receipt } = *offer;
         let log = replica.get_log();
-        let overhead_bytes = DOWNSTREAM_OVERHEAD_BYTES + if self.needs_receipts { RECEIPT_OVERHEAD_BYTES } else { 0 };
+        let overhead_bytes = DOWNSTREAM_OVERHEAD_BYTES + if self.is_spectator() { 0 } else { RECEIPT_OVERHEAD_BYTES };
         let credit_bytes = self.path.get_credit_bytes().saturating_sub(overhead_bytes);
         let select_entries = |status: &Downstream| {
             self.window.select(now_us, log, visible_length, status.get_stream_capacity().min(credit_bytes))
@@ -506,7 +472,7 @@ impl Connection {
                 stream: &[],
             }),
         };
-        status.receipt_tag = selection.filter(|_| self.needs_receipts).and_then(|span| {
+        status.receipt_tag = selection.filter(|_| !self.is_spectator()).and_then(|span| {
             if cached_receipt.is_none_or(|(length, _)| length != span.end) {
                 *cached_receipt = Some((span.end, host.sign_receipt(span.end, log.get_hash(span.end)?, status.epoch)));
             }
@@ -529,9 +495,6 @@ impl Connection {
         self.record_send_time(now_us, status.role, selection.is_some_and(|span| span.kind == SpanKind::Live));
         self.loss_report_count = self.loss_report_count.saturating_sub(1);
         selection.inspect(|span| self.window.handle_sent(now_us, log, span, sequence));
-        if let Some(span) = selection.filter(|_| self.is_delayed_spectator()) {
-            self.cold.proven_length = self.cold.proven_length.max(span.end);
-        }
         let has_more = selection.is_some() && self.has_work(visible_length);
         retry_us.or(has_more.then_some(now_us + CATCH_UP_INTERVAL_US))
     }

@@ -11,7 +11,6 @@ mod takeover;
 #[cfg(test)]
 mod tests;
 
-use std::cell::Cell;
 use std::net::SocketAddr;
 
 use framelog_protocol::{
@@ -356,10 +355,7 @@ impl Delivery {
         let (mut deadline_us, mut heard_us, mut offer) = (None, None, view.build_offer());
         for connection in self.connections.get_spectators() {
             let Grant::Spectator { delay_ms } = connection.get_grant() else { continue };
-            let proven_length = connection.get_proven_length();
-            let playback_start = Cell::new(connection.get_playback_start());
-            let get_visible_length =
-                || spectators::get_visible_length(now_us, view.committed, delay_ms, proven_length, &playback_start);
+            let get_visible_length = || spectators::get_visible_length(now_us, view.committed, delay_ms);
             self.takeover.start_stream_if_due(now_us, connection, (view.replica, view.committed), get_visible_length);
             let next_round_us = connection.wants_entries(now_us).then_some(now_us + SPECTATOR_ROUND_US);
             let is_streaming = next_round_us.is_some()
@@ -368,7 +364,6 @@ impl Delivery {
                     || self.takeover.serves_clients(now_us, ClientKind::Spectator)
                     || connection.is_hedging(now_us, get_visible_length()));
             let visible_length = if is_streaming { get_visible_length() } else { 0 };
-            connection.set_playback_start(playback_start.get());
             heard_us = heard_us.max(connection.get_request_us(now_us).filter(|_| !view.replica.is_leader()));
             let mut retry_us = None;
             if connection.has_work(visible_length) {

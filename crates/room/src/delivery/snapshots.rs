@@ -90,10 +90,9 @@ impl SnapshotCache {
         let connection = connections.get(connection_index);
         let (sender, empty_index) = (connection.get_sender(), SnapshotIndex::default());
         let (class, visible_length) = match connection.get_grant() {
-            Grant::Spectator { delay_ms } => (
-                TrafficClass::Spectator,
-                spectators::get_visible_length(now_us, committed, delay_ms, 0, &Default::default()),
-            ),
+            Grant::Spectator { delay_ms } => {
+                (TrafficClass::Spectator, spectators::get_visible_length(now_us, committed, delay_ms))
+            }
             _ => (TrafficClass::CatchUp, committed.get_deliverable_length()),
         };
         let index = committed.get_snapshot_index().unwrap_or(&empty_index);

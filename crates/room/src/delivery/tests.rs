@@ -119,8 +119,7 @@ fn confirmation_restores_an_evicted_connection_once_and_only_in_its_own_table() 
 fn spectator_sees_the_committed_entries_less_its_delay() {
     let mut committed = start_match();
     commit_frames(&mut committed, 0, 10 * SECOND_US, SlotKind::Input);
-    let lengths = [0, 1000, 60_000]
-        .map(|delay_ms| spectators::get_visible_length(0, &committed, delay_ms, 0, &Default::default()));
+    let lengths = [0, 1000, 60_000].map(|delay_ms| spectators::get_visible_length(0, &committed, delay_ms));
     assert_eq!(
         lengths,
         [committed.get_length(), committed.get_length() - 51, committed.get_length() - committed.get_frame_count()]

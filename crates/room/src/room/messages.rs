@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use framelog_protocol::{ConnectionId, DecodeError, Hello, Member, Transfer};
 
 use super::Room;
-use crate::ages::{AGE_REPORT_INTERVAL_US, LateFrame, Milestone};
+use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone};
 use crate::local_state::LocalRoomState;
 use crate::message::{ContactReport, RoomMessage, Sender, SessionRole};
 use crate::presence::{Access, forward_report, is_recent_contact};
@@ -73,25 +73,16 @@ impl Room {
                 reports.store_new_reports(&mut self.replica, host, |_, _, _| {})
             }
             (RoomMessage::Differences(_) | RoomMessage::OpenReports(_), _) => {}
-            (RoomMessage::LateFrame { frame, age_ms }, _) if is_from_leader => {
-                if let Some(settings) = self.committed.get_history().map(|history| *history.get_settings()) {
-                    let commit_us = now_us as i64 - i64::from(age_ms) * 1000;
-                    self.committed.ages.late_frames.insert_frame(LateFrame { frame, commit_us }, &settings);
-                }
-            }
             (RoomMessage::HandshakeAllowance { seats, allowance_ms }, _) => {
                 self.presence.get_handshake_allowances().set_allowance_ms(seats, allowance_ms)
             }
             (RoomMessage::Contact(report), _) => self.handle_contact_report(now_us, report, peer, host),
             (RoomMessage::Session(report), _) => self.handle_session_report(now_us, report, peer, host),
             (RoomMessage::Age { milestone, age_ms }, role) => {
-                let age_us = u64::from(age_ms) * 1000;
-                match (self.committed.ages.handle_report(milestone, now_us, age_ms), milestone, role) {
-                    (true, Milestone::Creation, Role::Leader(leader)) => {
-                        leader.sequencer.limit_join_deadline(now_us, age_us)
-                    }
-                    (true, Milestone::LastFrame, _) => self.restore_late_frames(now_us, age_us),
-                    _ => {}
+                if self.committed.ages.handle_report(milestone, now_us, age_ms)
+                    && let (Milestone::Creation, Role::Leader(leader)) = (milestone, role)
+                {
+                    leader.sequencer.limit_join_deadline(now_us, u64::from(age_ms) * 1000);
                 }
             }
             (RoomMessage::SpectatorDeadline { age_ms }, _) => {
@@ -106,7 +97,7 @@ impl Room {
             (RoomMessage::TakeoverRequest(kind), _) => {
                 self.delivery.handle_takeover_request(now_us, kind, &mut self.timers)
             }
-            (RoomMessage::Progress(_) | RoomMessage::LateFrame { .. } | RoomMessage::RecordAge { .. }, _) => {}
+            (RoomMessage::Progress(_) | RoomMessage::RecordAge { .. }, _) => {}
         }
         Ok(())
     }

@@ -4,18 +4,15 @@ use framelog_protocol::{EndReason, MemberId, Phase};
 use framelog_replication::EntryRun;
 
 use super::Room;
-use crate::ages::{AGE_REPORT_INTERVAL_US, LateFrame, MIN_LATENESS_US, Milestone};
+use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone};
 use crate::checksum_handover::discard_old_reports;
 use crate::committed::LogChanges;
 use crate::progress::{assume_schedule, send_progress_report};
 use crate::receipts::forward_missing_prefix;
 use crate::role::{Ended, Leader, Role};
-use crate::sequencer::{MAX_UNCOMMITTED_US, Sequencer};
+use crate::sequencer::Sequencer;
 use crate::timers::Timer;
 use crate::{Host, StageSet};
-
-/// The frames that players have queued in a pause are confirmed within this time.
-const MAX_BURST_DURATION_US: u64 = 2_000_000;
 
 impl Room {
     /// Takes in that a member has become suspected or live. Run all stages afterwards.
@@ -96,15 +93,7 @@ impl Room {
     #[cold]
     pub(super) fn handle_changes(&mut self, now_us: u64, changes: LogChanges, host: &mut impl Host) {
         self.due_stages.insert(StageSet::ALL_WORK);
-        let is_first_history = self.committed.ages.get_age_us(Milestone::Creation, now_us).is_none();
         self.committed.start_ages(now_us, changes, &self.replica);
-        if is_first_history {
-            self.committed.ages.late_frames.load_notes(now_us, &self.replica);
-            self.restore_late_frames(now_us, Milestone::LastFrame.get_stored_age_us(&self.replica));
-        }
-        if let Some(age_us) = changes.stop.and(self.committed.ages.get_age_us(Milestone::LastFrame, now_us)) {
-            self.restore_late_frames(now_us, age_us);
-        }
         if self.find_reported_milestone().is_some() && (changes.has_new_status || changes.stop.is_some()) {
             self.timers.set(Timer::AgeReport, Some(now_us));
         }
@@ -172,7 +161,6 @@ impl Room {
             return Role::default();
         }
         let Some(tail) = self.committed.decode_tail(self.replica.get_log()) else { return Role::default() };
-        self.committed.ages.late_frames.adopt_unreported_frame(now_us, tail.get_settings());
         let age_us = self.committed.ages.get_age_us(Milestone::Creation, now_us).unwrap_or(0);
         let mut sequencer = Sequencer::new(&mut self.split_role(now_us).1, tail, age_us);
         sequencer.inherit_agreed_frame_count(self.cold.agreed_frames.get_frame_count(&self.replica));
@@ -190,7 +178,6 @@ impl Room {
     #[cold]
     pub(super) fn start_transfer(&mut self, now_us: u64, target_id: MemberId, host: &mut impl Host) {
         self.relay.start_handover(now_us, Some(target_id));
-        self.committed.ages.late_frames.resolve_local_frame(u32::MAX);
         // If the target has fallen behind since, the node plans another transfer.
         _ = self.replica.transfer_leadership(now_us, Some(target_id), host);
         self.due_stages.insert(StageSet::ALL_WORK);
@@ -208,59 +195,6 @@ impl Room {
             Phase::Waiting => Some(Milestone::Creation),
             _ => (history.has_all_frames() && self.cold.final_delivery.has_delayed_spectator())
                 .then_some(Milestone::LastFrame),
-        }
-    }
-
-    /// Records the frames from `first_frame` on if they are late, and has a leader report them. They were committed just now,
-    /// `commit_gap_us` after the previous one.
-    #[cold]
-    pub(super) fn report_late_frame(
-        &mut self,
-        now_us: u64,
-        first_frame: u32,
-        commit_gap_us: u64,
-        host: &mut impl Host,
-    ) {
-        let Some(history) = self.committed.get_history().filter(|_| first_frame > 0) else { return };
-        let settings = *history.get_settings();
-        let is_after_last_frame = history.has_all_frames() && first_frame == history.get_frame_count();
-        if commit_gap_us > settings.get_frame_time_us(1) + MIN_LATENESS_US && !is_after_last_frame {
-            self.burst_end_us = now_us + MAX_BURST_DURATION_US;
-            if !self.replica.is_leader() {
-                let late_frame = LateFrame { frame: first_frame, commit_us: now_us as i64 };
-                return self.committed.ages.late_frames.insert_unreported_frame(late_frame, &settings);
-            }
-            // An earlier leader has committed any older frames.
-            let min_frame = history.get_frame_count().saturating_sub(settings.count_frames(MAX_UNCOMMITTED_US) + 1);
-            let late_frame = LateFrame { frame: first_frame.max(min_frame), commit_us: now_us as i64 };
-            self.committed.ages.late_frames.insert_local_frame(
-                late_frame,
-                self.replica.get_log().get_length(),
-                &settings,
-            );
-            late_frame.send_report(now_us, &self.replica, host);
-        }
-    }
-
-    /// Writes the late frames to the disk of a room with a delayed spectator. Call it once a second.
-    #[cold]
-    pub fn store_late_frames(&mut self, now_us: u64, host: &mut impl Host) {
-        let history = self.committed.get_history().filter(|_| self.cold.final_delivery.has_delayed_spectator());
-        let Some(history) = history else { return };
-        let age_us = self.committed.ages.get_age_us(Milestone::LastFrame, now_us).filter(|_| history.has_all_frames());
-        let commit_us =
-            age_us.map_or(self.committed.get_frame_commit_us() as i64, |age_us| now_us as i64 - age_us as i64);
-        let newest = LateFrame::from_newest_frame(history, commit_us);
-        self.committed.ages.late_frames.store_frames(newest, history.get_settings(), &mut self.replica, host);
-    }
-
-    /// Dates the late frames from before a restart, whose newest frame was committed `age_us` ago.
-    pub(super) fn restore_late_frames(&mut self, now_us: u64, age_us: u64) {
-        if self.committed.ages.late_frames.has_loaded_notes()
-            && let Ok(tail) = self.committed.decode_log(self.replica.get_log())
-        {
-            let newest = LateFrame::from_newest_frame(&tail, now_us as i64 - age_us as i64);
-            self.committed.ages.late_frames.restore_frames(newest, tail.get_settings());
         }
     }
 
@@ -292,8 +226,6 @@ impl Room {
             leader.sequencer.send_checksum_handover(&mut self.replica, host);
             self.timers.set(Timer::Progress, Some(next_us));
             self.report_handshake_allowances(host);
-            let has_delayed_spectator = self.cold.final_delivery.has_delayed_spectator();
-            self.committed.ages.late_frames.send_reports(now_us, has_delayed_spectator, &self.replica, host);
         }
         if self.timers.is_due(Timer::ContactReport, now_us) {
             let next_us = self.presence.send_reports(now_us, &self.committed, &mut self.replica, host);

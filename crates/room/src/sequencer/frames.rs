@@ -7,6 +7,7 @@ use framelog_protocol::{
 
 use super::SequencerContext;
 use super::deadline::DeadlinePolicy;
+use super::log_clock::LogClock;
 use super::resumption::{Resumption, ResumptionStep};
 use super::schedule::Schedule;
 use super::tail::Tail;
@@ -36,6 +37,7 @@ pub(super) struct FrameCloser {
     clock_check_end_us: u64,
     deadline_policy: DeadlinePolicy,
     resumption: Resumption,
+    pub log_clock: LogClock,
 }
 
 impl FrameCloser {
@@ -65,6 +67,7 @@ impl FrameCloser {
             clock_check_end_us: 0,
             deadline_policy: DeadlinePolicy::new(now_us, next_due_us, tail),
             resumption: Resumption::default(),
+            log_clock: LogClock::new(context, tail),
         }
     }
 
@@ -106,6 +109,7 @@ impl FrameCloser {
         (self.is_waiting, self.is_stalled) = (false, false);
         self.wake_us = self.update_deadline(context, tail, host);
         if self.wake_us.is_none() {
+            self.log_clock.log_next_frame(context, tail, host);
             close_frame(context, tail, host);
         }
         self.wake_us

@@ -10,6 +10,7 @@ mod deadline;
 mod frames;
 mod input_buffer;
 mod inputs;
+mod log_clock;
 mod resumption;
 mod schedule;
 mod tail;
@@ -34,7 +35,7 @@ use crate::message::Sender;
 use crate::presence::{ClockReading, Presence};
 
 /// The sequencer stops when this much of the match is uncommitted, because a majority is then missing.
-pub(crate) const MAX_UNCOMMITTED_US: u64 = 300_000;
+const MAX_UNCOMMITTED_US: u64 = 300_000;
 /// A new leader waits at least this long for claims, because none could commit while the room had no leader.
 const TAKEOVER_JOIN_GRACE_US: u64 = 2_000_000;
 
@@ -106,7 +107,7 @@ impl Sequencer {
         }
     }
 
-    /// Returns the state after the whole log, except for internal entries appended since the takeover.
+    /// Returns the state after the whole log, except for replication's own entries appended since the takeover.
     #[inline]
     pub fn get_tail(&self) -> &History {
         &self.tail
@@ -199,6 +200,7 @@ impl Sequencer {
                 self.frames.handle_stall();
                 return None;
             }
+            self.frames.log_clock.log_late_commit(context, &mut self.tail, host);
             let deadline_us = self.append_next_entry(context, host);
             if let Some(check) = self.expiry_check.take_if(|check| check.due_us <= context.now_us) {
                 self.expire_seats(context, check, host);

@@ -3,12 +3,12 @@
 use std::ops::Deref;
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{Entry, History, MAX_FRAME_INPUT_BYTES};
+use framelog_protocol::{Annotation, Entry, History, MAX_FRAME_INPUT_BYTES};
 use framelog_replication::Replica;
 
 use crate::Host;
 
-/// A history that changes only together with the log. It lacks the internal entries appended since the takeover.
+/// A history that changes only together with the log. It lacks replication's own entries appended since the takeover.
 #[derive(Debug)]
 pub(super) struct Tail(History);
 
@@ -22,12 +22,26 @@ impl Tail {
     pub fn propose(&mut self, replica: &mut Replica, entry: Entry, host: &mut impl Host) -> bool {
         let mut payload = ArrayVec::<u8, { MAX_FRAME_INPUT_BYTES + 16 }>::new();
         entry.encode(&mut payload);
-        let is_appended = replica.propose(&payload, host).is_ok();
+        let is_appended = self.append_payload(replica, &payload, host);
+        if is_appended && !matches!(entry, Entry::Frame(_)) {
+            tracing::debug!(?entry, frame_count = self.get_frame_count(), "proposed");
+        }
+        is_appended
+    }
+
+    /// Like [`Self::propose`].
+    pub fn annotate(&mut self, replica: &mut Replica, annotation: Annotation, host: &mut impl Host) -> bool {
+        let mut payload = Vec::new();
+        annotation.encode(&mut payload);
+        tracing::trace!(?annotation, frame_count = self.get_frame_count(), "proposing");
+        self.append_payload(replica, &payload, host)
+    }
+
+    #[inline(always)]
+    fn append_payload(&mut self, replica: &mut Replica, payload: &[u8], host: &mut impl Host) -> bool {
+        let is_appended = replica.propose(payload, host).is_ok();
         if is_appended {
-            self.0.apply(&payload).expect("the sequencer proposes only entries that its history accepts");
-            if !matches!(entry, Entry::Frame(_)) {
-                tracing::debug!(?entry, frame_count = self.get_frame_count(), "proposed");
-            }
+            self.0.apply(payload).expect("the sequencer proposes only entries that its history accepts");
         }
         is_appended
     }

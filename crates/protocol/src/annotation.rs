@@ -1,0 +1,69 @@
+//! What the leader records in the log for the other replicas. To a client an annotation is an [`Entry::Internal`].
+//!
+//! [`Entry::Internal`]: crate::Entry::Internal
+
+use crate::{DecodeError, INTERNAL_ENTRY_TAG, Reader, Writer};
+
+/// In replication's own entries a ballot follows the tag, and no leader's ballot starts with 0.
+const PREFIX: [u8; 2] = [INTERNAL_ENTRY_TAG, 0];
+const FRAME_TIMING: u8 = 0;
+
+/// How the times of frames deviate from the tick rate. On the *log's clock*, a frame's time is its number of ticks plus
+/// the sum of all earlier shifts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FrameTiming {
+    /// It is positive after a stall, and negative in the burst that follows.
+    pub shift_ms: i32,
+    /// The earlier frames were committed up to this long after their times, with `shift_ms` included in those.
+    pub commit_delay_ms: u32,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Annotation {
+    FrameTiming(FrameTiming),
+}
+
+impl Annotation {
+    pub fn encode(&self, writer: &mut impl Writer) {
+        writer.write_bytes(&PREFIX);
+        match *self {
+            Self::FrameTiming(FrameTiming { shift_ms, commit_delay_ms }) => {
+                writer.write_u8(FRAME_TIMING);
+                writer.write_signed_varint(shift_ms.into());
+                writer.write_varint(commit_delay_ms);
+            }
+        }
+    }
+
+    /// Returns `None` if `payload` is any other entry, or an annotation of a later release.
+    pub fn decode(payload: &[u8]) -> Option<Self> {
+        Self::decode_fields(&mut Reader::new(payload.strip_prefix(&PREFIX)?)).ok()
+    }
+
+    fn decode_fields(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(match reader.read_u8()? {
+            FRAME_TIMING => Self::FrameTiming(FrameTiming {
+                shift_ms: reader.read_signed_varint()?.try_into().map_err(|_| DecodeError::Invalid("shift_ms"))?,
+                commit_delay_ms: reader.read_varint()?,
+            }),
+            _ => return Err(DecodeError::Invalid("annotation kind")),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Entry;
+
+    #[test]
+    fn annotation_is_an_internal_entry_and_differs_from_those_with_a_ballot() {
+        let annotation = Annotation::FrameTiming(FrameTiming { shift_ms: -120, commit_delay_ms: 300 });
+        let mut payload = Vec::new();
+        annotation.encode(&mut payload);
+        assert_eq!((Annotation::decode(&payload), Entry::decode(&payload)), (Some(annotation), Ok(Entry::Internal)));
+        for payload in [&[INTERNAL_ENTRY_TAG][..], &[INTERNAL_ENTRY_TAG, 0], &[INTERNAL_ENTRY_TAG, 1, 0, 0, 0]] {
+            assert_eq!(Annotation::decode(payload), None, "{payload:?}");
+        }
+    }
+}
