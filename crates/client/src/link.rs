@@ -175,7 +175,7 @@ impl Link {
             return;
         }
         let hello = self.hello.get_or_insert_with(|| Box::new(create_hello()));
-        (hello.sequence, hello.session_age_ms) = (sequence, Some(session_age_ms));
+        (hello.sequence, hello.session_age_ms) = (sequence, session_age_ms);
         self.route.send(datagrams, |buffer| hello.seal(buffer));
         observer.on_handshake_sent(self.address);
         self.next_hello_us = now_us + self.hello_interval_us;

@@ -19,6 +19,11 @@ use crate::{
 /// The size of every hello. The padding makes it larger than any reply, so a forged source address gains nothing.
 pub const HELLO_BYTES: usize = 128;
 const SIGNED_BYTES: usize = HELLO_BYTES - blake3::OUT_LEN;
+/// Every client sends this value after its age.
+const RESERVED_BYTE: u8 = 1;
+/// The first clients of this wire version state no age, without which the sessions of a token cannot be ordered.
+const MISSING_AGE_ERROR: DecodeError =
+    DecodeError::UnsupportedVersion { format: "hello without an age", found: WIRE_VERSION, supported: WIRE_VERSION };
 const ROOM_LOST_BYTES: [u8; 2] = [Refusal::RoomEnded as u8, Refusal::RoomLost as u8];
 
 /// Random bytes from which, with the other end's, a connection's key is derived.
@@ -38,10 +43,8 @@ pub struct Hello {
     pub is_contact_only: bool,
     /// The features that the client supports.
     pub features: FeatureSet,
-    /// The time since the session's first hello, which orders the sessions of one token. A client may omit it.
-    pub session_age_ms: Option<u32>,
-    /// The client can decode `Downstream::receipt_tag` in a steady message.
-    pub accepts_receipts: bool,
+    /// The time since the session's first hello, which orders the sessions of one token.
+    pub session_age_ms: u32,
     /// The client's transport, such as a browser's, needs round trips of its own before a return reaches a replica.
     pub has_transport_handshake: bool,
     /// In the confirmation of a welcome: its connection, and the nonce of the hello that it has answered.
@@ -102,8 +105,7 @@ impl Hello {
             sequence: 0,
             is_contact_only: false,
             features: FeatureSet::ALL,
-            session_age_ms: None,
-            accepts_receipts: true,
+            session_age_ms: 0,
             has_transport_handshake: false,
             confirmed_handshake: None,
             client_key,
@@ -122,8 +124,8 @@ impl Hello {
         buffer.write_u32(self.sequence);
         buffer.write_bool(self.is_contact_only);
         buffer.write_u32(self.features.0);
-        buffer.write_u32(self.session_age_ms.map_or(0, |age_ms| age_ms.saturating_add(1)));
-        buffer.write_bool(self.accepts_receipts);
+        buffer.write_u32(self.session_age_ms.saturating_add(1));
+        buffer.write_u8(RESERVED_BYTE);
         buffer.write_bool(self.has_transport_handshake);
         buffer.write_bool(self.confirmed_handshake.is_some());
         if let Some((connection_id, client_nonce)) = self.confirmed_handshake {
@@ -153,9 +155,8 @@ impl Hello {
             sequence: reader.read_u32()?,
             is_contact_only: reader.read_bool()?,
             features: FeatureSet(reader.read_u32()?),
-            session_age_ms: reader.read_u32()?.checked_sub(1),
-            accepts_receipts: reader.read_bool()?,
-            has_transport_handshake: reader.read_bool()?,
+            session_age_ms: reader.read_u32()?.checked_sub(1).ok_or(MISSING_AGE_ERROR)?,
+            has_transport_handshake: reader.read_u8().and_then(|_reserved| reader.read_bool())?,
             confirmed_handshake: match reader.read_bool()? {
                 true => Some((ConnectionId(reader.read_u32()?), reader.read_array()?)),
                 false => None,
@@ -260,7 +261,7 @@ pub fn decode_version_mismatch(datagram: &[u8]) -> Result<u8, DecodeError> {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::RoomSettings;
+    use crate::{RoomSettings, SeatSet};
 
     #[test]
     fn a_client_that_reads_one_refusal_byte_takes_a_lost_room_for_ended() {
@@ -275,5 +276,23 @@ mod tests {
             let body = hello.derive_cipher(&server_nonce).open(Direction::FromResponder, 0, sealed_body).unwrap();
             assert_eq!((body[0], Refusal::decode(&mut Reader::new(&body[1..]))), (2, Ok(Refusal::RoomEnded)));
         }
+    }
+
+    #[test]
+    fn hello_without_an_age_has_an_unsupported_version() {
+        let key_ring = KeyRing::new([[7; 32]]).unwrap();
+        let grant = Grant::Player { seats: SeatSet(1), generation: 0 };
+        let token = key_ring.issue_token(RoomId(1), grant, RoomSettings::new(2, 60, 1), []);
+        let (hello, mut datagram) =
+            (Hello { session_age_ms: 0xabab_abaa, ..Hello::new(&token, SessionId(1), [0; 16]) }, Vec::new());
+        hello.seal(&mut datagram);
+        assert_eq!(Hello::open(&key_ring, &datagram), Ok(hello));
+
+        let age_index = datagram.windows(4).position(|bytes| bytes == [0xab; 4]).unwrap();
+        datagram[age_index..SIGNED_BYTES].fill(0);
+        let signature = blake3::keyed_hash(&hello.client_key.0, &datagram[..SIGNED_BYTES]);
+        datagram[SIGNED_BYTES..].copy_from_slice(signature.as_bytes());
+        let result = Hello::open(&key_ring, &datagram);
+        assert!(matches!(result, Err(OpenError::Malformed(DecodeError::UnsupportedVersion { .. }))), "{result:?}");
     }
 }

@@ -329,7 +329,7 @@ impl Connections {
             if (is_contact_due && !self.is_spectator) || link.confirmation.is_some() {
                 let mut hello = link.confirmation.take().map_or_else(|| build_hello([0; _]), |hello| *hello);
                 (hello.sequence, hello.is_contact_only) = (self.round_count, true);
-                hello.session_age_ms = Some(session_age_ms);
+                hello.session_age_ms = session_age_ms;
                 match self.allows_racing && is_contact_due {
                     true => link.route.send_to_all(datagrams, |buffer| hello.seal(buffer)),
                     false => link.route.send(datagrams, |buffer| hello.seal(buffer)),

@@ -227,8 +227,6 @@ pub struct Player {
     pub edit_snapshot: fn(&mut Vec<u8>),
     /// Changes each message before it is sent.
     pub edit_upstream: Box<dyn Fn(&mut Upstream)>,
-    /// Its hellos lack the fields that c8de75d does not send, and it confirms no welcome.
-    pub has_legacy_hellos: bool,
     pub stats: Stats,
     pub events: Vec<Event>,
     /// The frame, the seat and the payload of each confirmed command.
@@ -277,7 +275,6 @@ impl Player {
             socket_buffer: Vec::new(),
             execution: Execution::Running,
             edit_upstream: Box::new(|_| ()),
-            has_legacy_hellos: false,
             render_interval_us: None,
             render_jitter_us: 0,
             frame_cost_us: 0,

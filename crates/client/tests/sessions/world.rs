@@ -8,7 +8,7 @@ use framelog_cluster::{ApiRequest, ApiResponse, ClusterConfig, CreatedRoom};
 use framelog_fs::MemoryFileSystem;
 use framelog_marker::{HostMemory, LogId};
 use framelog_node::{HistoryConfig, Node, NodeConfig};
-use framelog_protocol::{BootId, Hello, KeyRing, Member, MemberId, NodeId, ServerId, Zone};
+use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId, ServerId, Zone};
 use framelog_testkit::{InstantDriver, StepConditions, StepOutput};
 
 use crate::player::Player;
@@ -85,15 +85,6 @@ fn find_node(address: SocketAddr) -> Option<usize> {
 
 fn create_key_ring() -> KeyRing {
     KeyRing::new([[7; 32]]).unwrap()
-}
-
-/// Returns `datagram` as a client of c8de75d sends it, or `None` if it is the confirmation of a welcome.
-fn convert_to_legacy_hello(datagram: &[u8]) -> Option<Vec<u8>> {
-    let Ok(mut hello) = Hello::open(&create_key_ring(), datagram) else { return Some(datagram.to_vec()) };
-    (hello.session_age_ms, hello.accepts_receipts, hello.has_transport_handshake) = (None, false, false);
-    let mut bytes = Vec::new();
-    hello.seal(&mut bytes);
-    hello.confirmed_handshake.is_none().then_some(bytes)
 }
 
 fn create_node(index: usize, restart_count: u8, now_us: u64, replay_retention_s: u32) -> Node {
@@ -345,8 +336,6 @@ impl World {
         self.players[index].run(self.now_us, duration_us, &mut datagrams);
         for (destination, bytes) in datagrams.iter() {
             let player = &mut self.players[index];
-            let legacy_bytes = player.has_legacy_hellos.then(|| convert_to_legacy_hello(bytes));
-            let Some(bytes) = legacy_bytes.as_ref().map_or(Some(bytes), Option::as_deref) else { continue };
             if let Some(arrival_us) = player.uplink.transmit(self.now_us, find_node(destination).unwrap(), bytes) {
                 let source = player.address;
                 self.send(arrival_us, source, destination, bytes);

@@ -14,8 +14,6 @@ pub(crate) struct SessionReport {
     pub key: SessionKey,
     /// A lower bound, which a delay of the report only weakens.
     pub age_ms: u32,
-    /// Whether the session's hellos have an age, without which it answers no challenge.
-    pub has_stated_age: bool,
     pub role: SessionRole,
 }
 
@@ -35,7 +33,6 @@ impl SessionReport {
         writer.write_u16(self.key.seats.0);
         writer.write_u8(self.key.generation);
         writer.write_u64(self.key.id.0);
-        writer.write_bool(self.has_stated_age);
         match self.role {
             SessionRole::New => writer.write_u8(0),
             SessionRole::Claimant { holder_id } => {
@@ -59,7 +56,6 @@ impl SessionReport {
                 generation: reader.read_u8()?,
                 id: SessionId(reader.read_u64()?),
             },
-            has_stated_age: reader.read_bool()?,
             role: match reader.read_u8()? {
                 0 => SessionRole::New,
                 1 => SessionRole::Claimant { holder_id: SessionId(reader.read_u64()?) },

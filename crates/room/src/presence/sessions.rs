@@ -75,7 +75,6 @@ struct SessionRecord {
     undiscounted_start_us: i64,
     /// `start_us` may be late by a stall, because the session has answered no challenge that was sent after it.
     is_start_stale: bool,
-    has_stated_age: bool,
     /// When the latest hello that is no replay arrived.
     hello_us: u64,
     challenge: Option<Box<Challenge>>,
@@ -122,7 +121,7 @@ impl Sessions {
         }
     }
 
-    fn find_or_insert_index(&mut self, key: SessionKey, has_stated_age: bool) -> usize {
+    fn find_or_insert_index(&mut self, key: SessionKey) -> usize {
         self.records.retain(|record| record.key.seats != key.seats || record.key.generation >= key.generation);
         self.find_index(key).unwrap_or_else(|| {
             let may_be_replayed = self.is_token_full(key);
@@ -136,7 +135,6 @@ impl Sessions {
                 start_us: i64::MAX,
                 undiscounted_start_us: i64::MAX,
                 is_start_stale: false,
-                has_stated_age,
                 hello_us: 0,
                 challenge: None,
                 next_challenge_us: 0,
@@ -170,8 +168,8 @@ impl Sessions {
     /// a replay of one that this replica has had.
     pub fn record_hello(&mut self, now_us: u64, hello: &Hello, welcome_nonce: Option<HandshakeNonce>) -> bool {
         let key = SessionKey::from(hello);
-        let (now_us, age_us) = (now_us as i64, i64::from(hello.session_age_ms.unwrap_or(0)) * 1000);
-        let index = self.find_or_insert_index(key, hello.session_age_ms.is_some());
+        let (now_us, age_us) = (now_us as i64, i64::from(hello.session_age_ms) * 1000);
+        let index = self.find_or_insert_index(key);
         let rivals = self.iter_records(key).filter(|record| welcome_nonce.is_some() && record.key != key);
         let rival_starts_us = Vec::from_iter(rivals.map(|record| (record.key.id, record.start_us)));
         self.limit_start(index, now_us - age_us, false);
@@ -206,7 +204,7 @@ impl Sessions {
     }
 
     pub fn record_report(&mut self, now_us: u64, report: SessionReport) {
-        let index = self.find_or_insert_index(report.key, report.has_stated_age);
+        let index = self.find_or_insert_index(report.key);
         self.limit_start(index, now_us as i64 - i64::from(report.age_ms) * 1000, true);
         if let SessionRole::Holder { claimant_id, is_heard, is_claimant_older } = report.role
             && let Some(claimant_index) = self.find_index(SessionKey { id: claimant_id, ..report.key })
@@ -227,7 +225,7 @@ impl Sessions {
             return None;
         }
         let age_ms = ((now_us as i64 - record.start_us) / 1000).clamp(0, u32::MAX.into()) as u32;
-        Some(SessionReport { key, age_ms, has_stated_age: record.has_stated_age, role })
+        Some(SessionReport { key, age_ms, role })
     }
 
     /// Returns whether `rival_id` is proven older than the session `key`, if a challenge has compared them.
@@ -248,7 +246,7 @@ impl Sessions {
     pub fn discount_stall(&mut self, stall_us: u64) {
         for record in &mut self.records {
             record.start_us = record.start_us.saturating_add_unsigned(stall_us);
-            record.is_start_stale = record.has_stated_age;
+            record.is_start_stale = true;
             record.challenge.iter_mut().for_each(|challenge| challenge.precedes_stall = true);
         }
     }
@@ -291,7 +289,6 @@ impl Sessions {
         let verdict = match holder.map(|holder| (holder, holder.rivals.get(&sender.session_id))) {
             None => return self.records[index].advance_claim_wait(now_us, UNKNOWN_HOLDER_TIMEOUT_US, false, query),
             Some((_, Some(true))) => return ClaimVerdict::Withhold,
-            Some((holder, _)) if !holder.has_stated_age => return ClaimVerdict::Accept,
             Some((holder, _))
                 if claimant.is_start_stale
                     && claimant.highest_sequence.is_some()

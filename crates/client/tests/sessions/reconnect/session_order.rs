@@ -288,11 +288,9 @@ fn sessions_are_ordered_after_100_launches_without_a_claim() {
     assert_eq!(states, [SessionState::Failed(SessionError::Refused(Refusal::TooManySessions)), SessionState::Playing]);
 }
 
-/// The older session is first heard while the newer one plays. Each flag gives that session the hellos of c8de75d.
-fn check_order_with_legacy_hellos(is_older_legacy: bool, is_newer_legacy: bool) {
+#[test]
+fn older_session_that_is_first_heard_while_a_newer_one_plays_is_superseded() {
     let (mut world, older, newer) = start_sessions_with_the_older_offline();
-    world.players[older].has_legacy_hellos = is_older_legacy;
-    world.players[newer].has_legacy_hellos = is_newer_legacy;
     world.run_for_ms(2000);
     assert_eq!(world.players[newer].session.get_state(), SessionState::Playing);
     world.players[older].set_link_up(true);
@@ -300,21 +298,4 @@ fn check_order_with_legacy_hellos(is_older_legacy: bool, is_newer_legacy: bool) 
     let states = [older, newer].map(|index| world.players[index].session.get_state());
     assert_ne!(states, [SessionState::Playing, SUPERSEDED], "the older session has won");
     assert_eq!(states, [SUPERSEDED, SessionState::Playing]);
-}
-
-#[test]
-#[should_panic(expected = "the older session has won")]
-fn known_issue_older_session_with_legacy_hellos_does_not_supersede_a_newer_one() {
-    check_order_with_legacy_hellos(true, false);
-}
-
-#[test]
-#[should_panic(expected = "the older session has won")]
-fn known_issue_newer_session_with_legacy_hellos_keeps_its_seat() {
-    check_order_with_legacy_hellos(false, true);
-}
-
-#[test]
-fn newer_session_keeps_its_seat_if_neither_has_legacy_hellos() {
-    check_order_with_legacy_hellos(false, false);
 }

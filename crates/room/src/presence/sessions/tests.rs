@@ -11,7 +11,7 @@ fn create_hello(session_id: SessionId, age_ms: u32, client_nonce: HandshakeNonce
     let grant = Grant::Player { seats: SeatSet(1), generation: 0 };
     let token = KeyRing::new([[7; 32]]).unwrap().issue_token(RoomId(1), grant, SETTINGS, []);
     let mut hello = Hello::new(&token, session_id, client_nonce);
-    hello.session_age_ms = Some(age_ms);
+    hello.session_age_ms = age_ms;
     hello
 }
 
