@@ -2,11 +2,12 @@
 //!
 //! [`Entry::Internal`]: crate::Entry::Internal
 
-use crate::{DecodeError, INTERNAL_ENTRY_TAG, Reader, Writer};
+use crate::{DecodeError, INTERNAL_ENTRY_TAG, Reader, SeatSet, Writer};
 
 /// In replication's own entries a ballot follows the tag, and no leader's ballot starts with 0.
 const PREFIX: [u8; 2] = [INTERNAL_ENTRY_TAG, 0];
 const FRAME_TIMING: u8 = 0;
+const SILENCE: u8 = 1;
 
 /// How the times of frames deviate from the tick rate. On the *log's clock*, a frame's time is its number of ticks plus
 /// the sum of all earlier shifts.
@@ -21,6 +22,12 @@ pub struct FrameTiming {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Annotation {
     FrameTiming(FrameTiming),
+    /// The previous frame has an input that `seats` had queued before they went silent. Without their queued inputs they
+    /// would have been absent for `frame_count` frames.
+    Silence {
+        seats: SeatSet,
+        frame_count: u32,
+    },
 }
 
 impl Annotation {
@@ -31,6 +38,11 @@ impl Annotation {
                 writer.write_u8(FRAME_TIMING);
                 writer.write_signed_varint(shift_ms.into());
                 writer.write_varint(commit_delay_ms);
+            }
+            Self::Silence { seats, frame_count } => {
+                writer.write_u8(SILENCE);
+                writer.write_varint(seats.0);
+                writer.write_varint(frame_count);
             }
         }
     }
@@ -46,6 +58,7 @@ impl Annotation {
                 shift_ms: reader.read_signed_varint()?.try_into().map_err(|_| DecodeError::Invalid("shift_ms"))?,
                 commit_delay_ms: reader.read_varint()?,
             }),
+            SILENCE => Self::Silence { seats: SeatSet(reader.read_varint()?), frame_count: reader.read_varint()? },
             _ => return Err(DecodeError::Invalid("annotation kind")),
         })
     }
@@ -58,10 +71,17 @@ mod tests {
 
     #[test]
     fn annotation_is_an_internal_entry_and_differs_from_those_with_a_ballot() {
-        let annotation = Annotation::FrameTiming(FrameTiming { shift_ms: -120, commit_delay_ms: 300 });
-        let mut payload = Vec::new();
-        annotation.encode(&mut payload);
-        assert_eq!((Annotation::decode(&payload), Entry::decode(&payload)), (Some(annotation), Ok(Entry::Internal)));
+        for annotation in [
+            Annotation::FrameTiming(FrameTiming { shift_ms: -120, commit_delay_ms: 300 }),
+            Annotation::Silence { seats: SeatSet(0x8001), frame_count: 64 },
+        ] {
+            let mut payload = Vec::new();
+            annotation.encode(&mut payload);
+            assert_eq!(
+                (Annotation::decode(&payload), Entry::decode(&payload)),
+                (Some(annotation), Ok(Entry::Internal))
+            );
+        }
         for payload in [&[INTERNAL_ENTRY_TAG][..], &[INTERNAL_ENTRY_TAG, 0], &[INTERNAL_ENTRY_TAG, 1, 0, 0, 0]] {
             assert_eq!(Annotation::decode(payload), None, "{payload:?}");
         }

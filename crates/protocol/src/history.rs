@@ -2,6 +2,7 @@
 
 mod activity;
 mod input_ages;
+mod silence;
 mod snapshot;
 
 use arrayvec::ArrayVec;
@@ -13,7 +14,7 @@ use self::input_ages::InputAges;
 use crate::input_difference::{apply_difference, get_difference_size, write_difference};
 use crate::{
     Creation, DecodeError, Desync, End, EndReason, Entry, FrameDelta, INITIAL_CHAIN_HASH, MAX_FRAME_INPUT_BYTES,
-    Reader, Refusal, RoomSettings, SeatSet, SessionId, SlotKind, SlotKinds, extend_chain_hash,
+    MAX_SEAT_COUNT, Reader, Refusal, RoomSettings, SeatSet, SessionId, SlotKind, SlotKinds, extend_chain_hash,
 };
 
 /// How often one token may claim its seats. Each relaunch of an app is one claim; a reconnect is none.
@@ -90,6 +91,8 @@ pub struct History {
     kinds: SlotKinds,
     /// Present from the `Stopped` entry until the `Ended` entry.
     stop_reason: Option<EndReason>,
+    /// Whether any of `queued_frame_counts` is set.
+    has_queued_frames: bool,
     /// Not part of a snapshot, because clients get no entry after the end.
     finished_seats: SeatSet,
     /// A copy of the creation's.
@@ -111,6 +114,8 @@ struct ColdState {
     end_hash: Option<u64>,
     /// See [`History::has_version_1_end`]. A snapshot lacks it, and a server takes none after the end.
     has_version_1_end: bool,
+    /// For each seat, the frames of its current silence that have its inputs.
+    queued_frame_counts: [u32; MAX_SEAT_COUNT],
     activity: Option<Box<Activity>>,
 }
 
@@ -137,6 +142,7 @@ impl History {
             phase: Phase::Waiting,
             kinds: SlotKinds::default(),
             stop_reason: None,
+            has_queued_frames: false,
             finished_seats: SeatSet::EMPTY,
             settings,
             inputs: smallvec![0; settings.seat_count * settings.input_bytes],
@@ -147,6 +153,7 @@ impl History {
                 desync: None,
                 end_hash: None,
                 has_version_1_end: false,
+                queued_frame_counts: [0; MAX_SEAT_COUNT],
                 activity: None,
             }),
         }
@@ -172,7 +179,7 @@ impl History {
     fn apply_event<'a>(&mut self, payload: &'a [u8]) -> Result<Entry<'a>, DecodeError> {
         let entry = Entry::decode(payload)?;
         match (&entry, self.phase) {
-            (Entry::Internal, _) => {}
+            (Entry::Internal, _) => self.apply_annotation(payload),
             (&Entry::Stopped(reason), Phase::Running) if self.stop_reason.is_none() => self.stop_reason = Some(reason),
             (Entry::Started, Phase::Waiting) => self.phase = Phase::Running,
             (&Entry::Finished { seats }, Phase::Ended(_)) => self.finished_seats.0 |= seats.0,
@@ -217,6 +224,9 @@ impl History {
                 let is_absent = self.kinds.get(seat) == SlotKind::Absent;
                 state.absent_frame_count = if is_absent { state.absent_frame_count + 1 } else { 0 };
             }
+        }
+        if self.has_queued_frames {
+            self.end_silences();
         }
         self.input_ages.add_frame(delta.changed_seats);
         self.frame_count += 1;
@@ -291,6 +301,7 @@ impl History {
         let generation = state.ok_or(DecodeError::Invalid("seat group"))?.generation + 1;
         seats.iter().for_each(|seat| self.seats[seat] = SeatState { generation, ..SeatState::default() });
         self.cold.superseded_sessions.retain(|(other_seats, _)| *other_seats != seats);
+        seats.iter().for_each(|seat| self.cold.queued_frame_counts[seat] = 0);
         self.reset_activity(seats, false);
         Ok(())
     }

@@ -27,6 +27,7 @@ impl HistoryCheckpoint {
                 started_length = Some(history.get_length());
             }
         }
+        history.merge_silences();
         let mut bytes = Vec::new();
         bytes.write_varint(started_length.unwrap_or(0));
         history.encode(&mut bytes);

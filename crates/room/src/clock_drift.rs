@@ -65,7 +65,7 @@ impl AbsenceDrift {
         host: &impl Host,
     ) -> u64 {
         let Some(seat) = seats.iter().next() else { return 0 };
-        let frame_count = tail.get_seats()[seat].absent_frame_count;
+        let frame_count = tail.get_silent_frame_count(seats);
         let (first_frame, absence) = (tail.get_frame_count().saturating_sub(frame_count), &mut self.absences[seat]);
         if absence.0 != first_frame {
             *absence = (first_frame, 0);

@@ -221,6 +221,7 @@ impl CommittedLog {
                     Some(Annotation::FrameTiming(timing)) => {
                         self.frame_index.late_frames.append_timing(history.get_frame_count(), timing)
                     }
+                    Some(Annotation::Silence { frame_count, .. }) => changes.has_new_absence |= frame_count == 1,
                     None => changes.has_new_status = true,
                 },
                 Entry::Action { seats, action: Action::Digest(digest) } => {

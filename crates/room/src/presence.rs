@@ -106,7 +106,7 @@ impl Window {
             // An unclaimed seat is absent from the first frame after the start or its reopening.
             None => tick_us.max(UNREPORTED_CONTACT_US),
         };
-        let absence_us = match state.map_or(0, |state| state.absent_frame_count) {
+        let absence_us = match history.get_silent_frame_count(seats) {
             0 if get_slot_kind(history, seats) == Some(SlotKind::Late) => initial_absence_us.saturating_sub(tick_us),
             0 => 0,
             frame_count => settings.get_frame_time_us(frame_count - 1) + initial_absence_us,
@@ -174,13 +174,13 @@ fn get_slot_kind(history: &History, seats: SeatSet) -> Option<SlotKind> {
 }
 
 #[inline]
-fn lacks_input(history: &History, seats: SeatSet) -> bool {
-    matches!(get_slot_kind(history, seats), Some(SlotKind::Late | SlotKind::Absent))
+fn lacks_current_input(history: &History, seats: SeatSet) -> bool {
+    get_slot_kind(history, seats) == Some(SlotKind::Late) || is_absent(history, seats)
 }
 
 #[inline]
 fn is_absent(history: &History, seats: SeatSet) -> bool {
-    history.get_group_state(seats).is_some_and(|state| state.absent_frame_count > 0)
+    history.get_silent_frame_count(seats) > 0
 }
 
 #[inline]
@@ -224,7 +224,7 @@ pub(crate) fn forward_report(
         return;
     }
     let (local_id, leader_id) = (host.get_local().id, replica.get_leader().map(|leader| leader.id));
-    let is_needed_by_leader = report.is_leaderless || lacks_input(history, report.seats);
+    let is_needed_by_leader = report.is_leaderless || lacks_current_input(history, report.seats);
     let needs_report =
         |member: &&Member| history.has_all_frames() || (is_needed_by_leader && Some(member.id) == leader_id);
     for member in replica.get_members().filter(needs_report).filter(|member| ![local_id, peer.id].contains(&member.id))
@@ -547,10 +547,10 @@ impl Presence {
             let end_room_time_us = direct.end_room_time_us.max(local_end_room_time_us);
             let unreported = Window::from_unreported_contact(history, seats, committed.get_frame_commit_us());
             let is_running = is_present_in_running_log(history, seats, committed.get_frame_commit_us(), now_us);
-            let is_later_in_room_time = (is_running || lacks_input(history, seats))
+            let is_later_in_room_time = (is_running || lacks_current_input(history, seats))
                 && !history.has_all_frames()
                 && end_room_time_us > get_room_time_us(history).max(unreported.end_room_time_us);
-            if is_later_in_room_time && lacks_input(history, seats) {
+            if is_later_in_room_time && lacks_current_input(history, seats) {
                 let frame_count = settings.count_frames(end_room_time_us.saturating_sub(get_window_us(history)) + 1);
                 LocalRoomState::update(replica, host, |state| {
                     state.contact_frame_counts[index] = state.contact_frame_counts[index].max(frame_count);

@@ -2,7 +2,8 @@
 
 use arrayvec::ArrayVec;
 use framelog_protocol::{
-    Entry, FrameDelta, History, MAX_FRAME_INPUT_BYTES, Member, SeatSet, SeatStatus, SlotKind, SlotKinds, Writer,
+    Annotation, Entry, FrameDelta, History, MAX_FRAME_INPUT_BYTES, Member, SeatSet, SeatStatus, SlotKind, SlotKinds,
+    Writer,
 };
 
 use super::SequencerContext;
@@ -220,7 +221,9 @@ fn close_frame(context: &mut SequencerContext, tail: &mut Tail, host: &mut impl 
     let frame = tail.get_frame_count();
     let (mut kinds, mut changed_seats) = (SlotKinds::default(), SeatSet::EMPTY);
     let mut changed_inputs = ArrayVec::<u8, MAX_FRAME_INPUT_BYTES>::new();
-    let present_seats = context.inputs.finish_frame(context.now_us, tail, context.presence.take_unrecorded_seats());
+    let (present_seats, silent_seats) =
+        context.inputs.finish_frame(context.now_us, tail, context.presence.take_unrecorded_seats());
+    let silences = if silent_seats.is_empty() { Vec::new() } else { build_silences(tail, silent_seats) };
     let (received, inputs) = (context.inputs.get_arrivals(frame).received, context.inputs.get_inputs(frame));
     let input_bytes = tail.get_settings().input_bytes;
     for (seat, state) in tail.get_seats().iter().enumerate() {
@@ -248,4 +251,19 @@ fn close_frame(context: &mut SequencerContext, tail: &mut Tail, host: &mut impl 
     let delta = FrameDelta { kinds: changed_kinds, changed_seats, changed_inputs: &changed_inputs };
     let is_appended = tail.propose(context.replica, Entry::Frame(delta), host);
     host.get_counters().sequenced_frame_total += u64::from(is_appended);
+    for silence in silences {
+        tail.annotate(context.replica, silence, host);
+    }
+}
+
+/// Returns what must follow the frame after `tail`, so that the queued inputs of `silent_seats` count as no contact.
+#[cold]
+fn build_silences(tail: &History, silent_seats: SeatSet) -> Vec<Annotation> {
+    let is_claimed =
+        |seats: &SeatSet| tail.get_group_state(*seats).is_some_and(|state| state.status == SeatStatus::Claimed);
+    let groups = tail.get_creation().seat_groups.iter().copied();
+    groups
+        .filter(|seats| seats.is_subset(silent_seats) && is_claimed(seats))
+        .map(|seats| Annotation::Silence { seats, frame_count: tail.get_silent_frame_count(seats) + 1 })
+        .collect()
 }

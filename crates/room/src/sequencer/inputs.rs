@@ -152,13 +152,14 @@ impl Inputs {
         self.players.iter_mut().for_each(|player| player.is_playing &= !player.seats.is_subset(seats));
     }
 
-    /// Notes that the frame after `tail` closes, and returns the seats that it records as connected. `contacted_seats`
-    /// have reached some replica since the previous frame.
+    /// Notes that the frame after `tail` closes, and returns the seats that it records as connected, and those that have its
+    /// input but have been silent for the presence timeout. `contacted_seats` have reached some replica since the previous
+    /// frame.
     #[inline]
-    pub(super) fn finish_frame(&mut self, now_us: u64, tail: &History, contacted_seats: SeatSet) -> SeatSet {
+    pub(super) fn finish_frame(&mut self, now_us: u64, tail: &History, contacted_seats: SeatSet) -> (SeatSet, SeatSet) {
         let (settings, received) = (tail.get_settings(), self.get_arrivals(tail.get_frame_count()).received);
         let presence_frame_count = get_presence_frame_count(settings);
-        let mut present_seats = SeatSet::EMPTY;
+        let (mut present_seats, mut silent_seats) = (SeatSet::EMPTY, SeatSet::EMPTY);
         for player in &mut self.players {
             let is_present = player.is_present(now_us);
             let has_contact = std::mem::take(&mut player.has_new_message) || player.seats.is_subset(contacted_seats);
@@ -167,11 +168,12 @@ impl Inputs {
             present_seats.0 |= if is_heard { player.seats.0 } else { 0 };
             if player.seats.is_subset(received) {
                 player.returning_until_us = 0;
+                silent_seats.0 |= if is_present || has_contact { 0 } else { player.seats.0 };
             } else if !is_present {
                 player.returning_until_us = now_us + RETURN_SYNC_US;
             }
         }
-        present_seats
+        (present_seats, silent_seats)
     }
 
     /// Discards the inputs of sessions that have lost their seats in `tail` since this replica last heard them, and
@@ -208,7 +210,9 @@ impl Inputs {
         for player in &mut self.players {
             let Some(seat) = player.seats.iter().next() else { continue };
             let kind = history.get_slot_kinds().get(seat);
-            if history.get_seats()[seat].session_id.is_some() && matches!(kind, SlotKind::Input | SlotKind::Late) {
+            let is_connected =
+                matches!(kind, SlotKind::Input | SlotKind::Late) && history.get_silent_frame_count(player.seats) == 0;
+            if history.get_seats()[seat].session_id.is_some() && is_connected {
                 player.is_playing |= kind == SlotKind::Input && !player.is_present(now_us);
                 player.present_until_us = now_us + get_presence_timeout_us(history.get_settings());
             }

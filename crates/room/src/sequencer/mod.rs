@@ -248,8 +248,9 @@ impl Sequencer {
             (Phase::Running, _) => {
                 let deadline_us = self.frames.advance(context, &mut self.tail, host);
                 if deadline_us.is_none() {
-                    let has_missed_slot = self.tail.get_slot_kinds() != SlotKinds::default();
-                    self.expiry_check = has_missed_slot.then_some(ExpiryCheck { due_us: now_us, frame_us: now_us });
+                    let may_have_silence =
+                        self.tail.get_slot_kinds() != SlotKinds::default() || self.tail.has_queued_frames();
+                    self.expiry_check = may_have_silence.then_some(ExpiryCheck { due_us: now_us, frame_us: now_us });
                 }
                 return deadline_us;
             }
@@ -265,8 +266,8 @@ impl Sequencer {
         let next_frame_us = frame_us + self.tail.get_settings().get_frame_time_us(1);
         let mut next_due_us = next_frame_us;
         for seats in self.tail.get_creation().seat_groups.clone() {
-            let is_absent = |state: &SeatState| state.absent_frame_count > 0 && !state.is_closed();
-            if self.tail.has_all_frames() || !self.tail.get_group_state(seats).is_some_and(is_absent) {
+            let is_open = self.tail.get_group_state(seats).is_some_and(|state| !state.is_closed());
+            if self.tail.has_all_frames() || !is_open || self.tail.get_silent_frame_count(seats) == 0 {
                 continue;
             }
             let drift = self.clock_drift.get_or_insert_default();

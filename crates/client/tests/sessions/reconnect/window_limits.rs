@@ -1,6 +1,6 @@
 //! The reconnect window of slow rooms, backfilled seats and suspended apps.
 
-use framelog_client::Feature;
+use framelog_client::{Feature, RoomSettings};
 use framelog_cluster::{ApiRequest, ApiResponse};
 
 use super::*;
@@ -213,10 +213,9 @@ fn drift_of_successive_leaders_adds_up() {
     }
 }
 
-#[test]
-#[should_panic(expected = "left: Playing")]
-fn known_issue_inputs_that_were_queued_in_a_pause_do_not_extend_the_window() {
-    let mut world = World::with_room(SETTINGS.with_tick_hz(5).with_frame_limit(10_000), Vec::new());
+/// Returns a match in which player 0 has just gone offline, while most of the inputs that it has queued in a pause wait.
+fn disconnect_with_queued_inputs(settings: RoomSettings) -> World {
+    let mut world = World::with_room(settings.with_tick_hz(5).with_frame_limit(10_000), Vec::new());
     for (seat, prediction_window_frames) in [(0, 30), (1, 2)] {
         world.add_player(&world.get_token(seat), SessionConfig { prediction_window_frames, ..Default::default() });
     }
@@ -226,7 +225,42 @@ fn known_issue_inputs_that_were_queued_in_a_pause_do_not_extend_the_window() {
     world.is_running = [true; 3];
     world.run_for_ms(700);
     world.players[0].set_link_up(false);
-    assert_eq!(reconnect_after(&mut world, 22_000), SEAT_EXPIRED);
+    world
+}
+
+#[test]
+fn inputs_that_were_queued_in_a_pause_do_not_extend_the_window() {
+    for inject_fault in [|_: &mut World| {}, stop_leader, end_room] {
+        for fault_ms in [2000, 9000] {
+            for (absence_ms, is_seated) in [(19_400, true), (21_000, false), (22_000, false)] {
+                let mut world = disconnect_with_queued_inputs(SETTINGS);
+                let return_us = world.now_us + absence_ms * 1000;
+                world.run_for_ms(fault_ms);
+                inject_fault(&mut world);
+                let remaining_ms = (return_us - world.now_us) / 1000;
+                let state = reconnect_after(&mut world, remaining_ms);
+                let is_refused = matches!(state, SessionState::Failed(SessionError::Refused(_)));
+                assert_eq!(!is_refused, is_seated, "{state:?} after {absence_ms} ms, with a fault at {fault_ms} ms");
+            }
+        }
+    }
+}
+
+#[test]
+fn seat_expires_while_its_queued_inputs_are_played() {
+    let mut world = disconnect_with_queued_inputs(SETTINGS.with_reconnect_window_ms(3000));
+    assert_eq!(reconnect_after(&mut world, 4000), SEAT_EXPIRED);
+}
+
+#[test]
+fn inputs_that_were_sent_ahead_do_not_extend_the_window() {
+    for (absence_ms, is_seated) in [(19_400, true), (21_000, false)] {
+        let config = SessionConfig { input_delay_frames: 30, ..SessionConfig::default() };
+        let mut world = World::with_players(SETTINGS.with_tick_hz(10), config);
+        world.run_for_ms(6000);
+        world.players[0].set_link_up(false);
+        assert_eq!(reconnect_after(&mut world, absence_ms) != SEAT_EXPIRED, is_seated, "{absence_ms} ms");
+    }
 }
 
 #[test]
