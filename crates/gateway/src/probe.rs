@@ -4,6 +4,7 @@
 //! browser then takes to open a connection. The server's answer is discarded.
 
 use anyhow::{Result, ensure};
+use framelog_protocol::GatewayHeader;
 use tokio::io::{AsyncBufRead, AsyncBufReadExt, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 
 use crate::SharedState;
@@ -23,7 +24,7 @@ pub(crate) async fn answer_probe(stream: impl AsyncBufRead + AsyncWrite + Unpin,
     if let Some((path, datagram)) = parse_request_line(&line)
         && let Some(route) = state.find_route(path)
     {
-        Relay::open(route).await?.send_upstream(&datagram);
+        Relay::open(route).await?.send_datagram(Some(GatewayHeader::Probe), &datagram);
     }
     // Closing a socket with unread bytes would reset the connection.
     while !line.trim_ascii().is_empty() {

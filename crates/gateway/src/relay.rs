@@ -1,11 +1,11 @@
 //! The UDP side of one browser connection.
 
 use std::net::SocketAddr;
-use std::sync::Mutex;
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use framelog_protocol::{MAX_DATAGRAM_BYTES, PacketKind};
+use framelog_protocol::{GatewayHeader, MAX_DATAGRAM_BYTES, PacketKind};
 use tokio::net::UdpSocket;
 use tokio::time::{Instant, timeout_at};
 
@@ -15,12 +15,18 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 const DATAGRAM_INTERVAL: Duration = Duration::from_micros(2500);
 /// How much unused allowance a connection can save, for the burst that follows a TCP stall.
 const BURST_DURATION: Duration = Duration::from_millis(250);
+/// A connection is new for this long. It exceeds the longest time for which a room awaits a browser's handshakes.
+const NEW_CONNECTION_DURATION: Duration = Duration::from_secs(3);
 
 /// A UDP socket that is connected to one of the server's client ports.
 pub(crate) struct Relay {
     socket: UdpSocket,
     /// The time up to which the allowance has been spent.
     spent_until: Mutex<Instant>,
+    /// When the browser's last handshake was answered.
+    opened_at: Instant,
+    /// The time from then until its first datagram, which is one round trip also behind a proxy.
+    round_trip_ms: OnceLock<u16>,
 }
 
 impl Relay {
@@ -28,16 +34,33 @@ impl Relay {
         let socket = UdpSocket::bind((server_address.ip(), 0)).await?;
         socket.connect(server_address).await?;
         socket.writable().await?;
-        Ok(Self { socket, spent_until: Mutex::new(Instant::now()) })
+        Ok(Self {
+            socket,
+            spent_until: Mutex::new(Instant::now()),
+            opened_at: Instant::now(),
+            round_trip_ms: OnceLock::new(),
+        })
     }
 
     /// Forwards a browser's datagram, unless it exceeds the size or the rate limit.
     pub fn send_upstream(&self, datagram: &[u8]) {
         let (now, mut spent_until) = (Instant::now(), self.spent_until.lock().expect("no holder of the lock panics"));
-        if datagram.len() <= MAX_DATAGRAM_BYTES && *spent_until < now + BURST_DURATION {
+        if *spent_until < now + BURST_DURATION {
             *spent_until = now.max(*spent_until) + DATAGRAM_INTERVAL;
-            // A failed send is a lost datagram.
-            _ = self.socket.try_send(datagram);
+            let age = Some(now - self.opened_at).filter(|age| *age < NEW_CONNECTION_DURATION);
+            let round_trip_ms = age.map(|age| *self.round_trip_ms.get_or_init(|| age.as_millis() as u16));
+            self.send_datagram(
+                round_trip_ms.map(|round_trip_ms| GatewayHeader::NewConnection { round_trip_ms }),
+                datagram,
+            );
+        }
+    }
+
+    /// Sends `datagram` with `header`, or without it if both exceed the size limit. A failed send is a lost datagram.
+    pub fn send_datagram(&self, header: Option<GatewayHeader>, datagram: &[u8]) {
+        let bytes = header.map(|header| header.encode(datagram)).filter(|bytes| bytes.len() <= MAX_DATAGRAM_BYTES);
+        if datagram.len() <= MAX_DATAGRAM_BYTES {
+            _ = self.socket.try_send(bytes.as_deref().unwrap_or(datagram));
         }
     }
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use framelog_gateway::{CertificateFiles, Gateway, GatewayConfig, StatelessResetKey};
-use framelog_protocol::{MAX_DATAGRAM_BYTES, ServerId};
+use framelog_protocol::{GatewayHeader, MAX_DATAGRAM_BYTES, ServerId};
 use futures_util::{SinkExt, StreamExt};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpStream, UdpSocket};
@@ -26,7 +26,9 @@ async fn build_config() -> GatewayConfig {
     tokio::spawn(async move {
         let mut buffer = [0; 2 * MAX_DATAGRAM_BYTES];
         while let Ok((byte_count, source)) = socket.recv_from(&mut buffer).await {
-            socket.send_to(&buffer[..byte_count], source).await.unwrap();
+            let datagram = &mut buffer[..byte_count];
+            let header_bytes = GatewayHeader::split(datagram).map_or(0, |(_, payload)| byte_count - payload.len());
+            socket.send_to(&datagram[header_bytes..], source).await.unwrap();
         }
     });
     let listen_address = "127.0.0.1:0".parse().unwrap();
@@ -277,7 +279,26 @@ async fn head_request_carries_a_datagram_to_an_advertised_port() {
     }
     let mut buffer = [0; 8];
     let byte_count = timeout(Duration::from_secs(10), server_socket.recv(&mut buffer)).await.unwrap().unwrap();
-    assert_eq!(buffer[..byte_count], [2, 255]);
+    assert_eq!(buffer[..byte_count], GatewayHeader::Probe.encode(&[2, 255]));
+}
+
+#[tokio::test]
+async fn a_new_connection_reports_the_time_until_its_first_datagram() {
+    let (gateway, server_socket) = start_gateway_without_echo().await;
+    let start = Instant::now();
+    let (mut socket, _) = open_web_socket(gateway.get_local_address(), ADVERTISED_PORT).await.unwrap();
+    let mut send_after_ms = async |delay_ms| {
+        sleep(Duration::from_millis(delay_ms)).await;
+        socket.send(Message::binary(vec![1, 2, 3])).await.unwrap();
+        let mut buffer = [0; 16];
+        let byte_count = server_socket.recv(&mut buffer).await.unwrap();
+        assert!(buffer[..byte_count].ends_with(&[1, 2, 3]));
+        GatewayHeader::split(&mut buffer[..byte_count]).map(|(header, _)| header)
+    };
+    let header = send_after_ms(200).await;
+    let Some(GatewayHeader::NewConnection { round_trip_ms }) = header else { panic!("the header is {header:?}") };
+    assert!((200..=start.elapsed().as_millis()).contains(&round_trip_ms.into()), "{round_trip_ms} ms");
+    assert_eq!([send_after_ms(100).await, send_after_ms(2800).await], [header, None]);
 }
 
 #[tokio::test]

@@ -5,7 +5,9 @@ mod client_queue;
 
 use framelog_file_queue::FileQueue;
 use framelog_peer::{FailureDetector, Health, PeerMessage, PeerTransport};
-use framelog_protocol::{BootId, BootstrapAddress, DatagramQueue, KeyRing, Member, MemberId, Receipt, RoomId};
+use framelog_protocol::{
+    BootId, BootstrapAddress, DatagramQueue, GatewayHeader, KeyRing, Member, MemberId, Receipt, RoomId,
+};
 use framelog_replica_manager::{NodeView, RepairMessage};
 use framelog_replication::{Replica, ShortAppend};
 use framelog_room::{RoomCounters, SnapshotMemory, TrafficClass, TrafficContent};
@@ -49,6 +51,8 @@ pub(crate) struct Context {
     pub tick_phases: TickPhases,
     pub client_datagrams: DatagramQueue,
     pub client_queue: ClientQueue,
+    /// See [`framelog_room::Host::get_gateway_header`].
+    pub gateway_header: Option<GatewayHeader>,
     pub counters: NodeCounters,
     pub room_counters: RoomCounters,
     replica_catch_up_budget: TokenBucket,
@@ -87,6 +91,7 @@ impl Context {
             tick_phases: TickPhases::default(),
             client_datagrams: DatagramQueue::default(),
             client_queue: ClientQueue::default(),
+            gateway_header: None,
             counters: NodeCounters::default(),
             room_counters: RoomCounters::default(),
             replica_catch_up_budget: TokenBucket::new(room_count * REPLICA_CATCH_UP_BYTES_PER_ROOM_S),
@@ -260,6 +265,10 @@ impl framelog_room::Host for RoomHost<'_> {
     #[inline]
     fn get_client_queue_delay_us(&self) -> u64 {
         self.context.client_queue.get_delay_us(self.context.now_us)
+    }
+
+    fn get_gateway_header(&self) -> Option<GatewayHeader> {
+        self.context.gateway_header
     }
 
     fn take_datagram_budget(&mut self, class: TrafficClass, content: TrafficContent, datagram_count: u32) -> bool {

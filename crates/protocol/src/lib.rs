@@ -17,6 +17,7 @@ mod downstream;
 mod entry;
 mod features;
 mod gap_report;
+mod gateway_header;
 mod handshake;
 mod history;
 mod history_checkpoint;
@@ -51,6 +52,7 @@ pub use entry::{
 };
 pub use features::{Feature, FeatureSet};
 pub use gap_report::{GapRanges, GapReport};
+pub use gateway_header::GatewayHeader;
 pub use handshake::{
     HELLO_BYTES, HandshakeNonce, Hello, HelloReply, decode_version_mismatch, encode_unknown_secret_notice,
     encode_version_mismatch,

@@ -1,6 +1,6 @@
 //! What a room needs from the node that holds it.
 
-use framelog_protocol::{DatagramQueue, Member, MemberId, Receipt};
+use framelog_protocol::{DatagramQueue, GatewayHeader, Member, MemberId, Receipt};
 
 use crate::SnapshotMemory;
 
@@ -45,6 +45,9 @@ pub trait Host: framelog_replication::Host {
 
     /// Returns how long the datagrams that are now read from the client socket may have been queued there.
     fn get_client_queue_delay_us(&self) -> u64;
+
+    /// Returns the header with which a gateway has forwarded the current client datagram.
+    fn get_gateway_header(&self) -> Option<GatewayHeader>;
 
     /// Returns whether the room's share of the budget of `class` covers `datagram_count` datagrams, and counts them if so.
     fn take_datagram_budget(&mut self, class: TrafficClass, content: TrafficContent, datagram_count: u32) -> bool;

@@ -6,6 +6,7 @@
 //! A seat expires when the merged window has passed on both clocks, and the client socket has been read up to its end.
 
 mod handshake_allowances;
+mod late_returns;
 mod sessions;
 #[cfg(test)]
 mod tests;
@@ -79,6 +80,12 @@ impl Arrival {
         let is_timely =
             |schedule: Schedule| self.get_time_us() < schedule.get_due_us(settings, frame_count) + MAX_FRAME_DELAY_US;
         frame_count > 0 && !history.has_all_frames() && self.schedule.is_some_and(is_timely)
+    }
+
+    /// Dates the datagram no earlier than `arrival_us`, which its sender's clock implies.
+    fn limit_queue_delay(self, arrival_us: u64) -> Self {
+        let max_delay_us = self.now_us.saturating_sub(arrival_us) + QUEUE_ALLOWANCE_US;
+        Self { queue_delay_us: self.queue_delay_us.min(max_delay_us), ..self }
     }
 
     #[inline]
@@ -267,6 +274,8 @@ pub(crate) struct Presence {
     finished_seats: SeatSet,
     /// Whether an extended window outlasts the log's, since the previous [`Self::schedule_reports`].
     needs_report: bool,
+    /// Whether a browser has played, so that [`Self::is_late_return`] can hold.
+    has_browser: bool,
     cold: Box<ColdState>,
 }
 
@@ -305,6 +314,11 @@ impl Presence {
         self.players.iter().find(|player| player.seats == seats)
     }
 
+    /// Returns the local time until which a slow browser's return can still arrive after the last frame.
+    fn get_extended_end_us(&self, player: &Player) -> u64 {
+        player.get_window().end_us + self.cold.handshake_allowances.get_extension_us(player.seats)
+    }
+
     /// Returns the access of `sender` after the committed `history`.
     ///
     /// An ended log takes no claim, yet a player who was away at the end still needs the last frames, even from a
@@ -318,7 +332,7 @@ impl Presence {
             return if sender.is_holder(history) { Access::Seated } else { Access::Pending };
         }
         let is_admitted = self.find_player(sender.seats).is_some_and(|player| {
-            now_us < player.get_window().end_us + queue_delay_us
+            now_us < self.get_extended_end_us(player) + queue_delay_us
                 && (sender.is_holder(history) || self.is_unfinished(player.seats, history))
         });
         if is_admitted { Access::Seated } else { Access::Refused(Refusal::RoomEnded) }
@@ -345,8 +359,19 @@ impl Presence {
         is_claimant(history, sender) && self.cold.sessions.precedes_holder(history, sender)
     }
 
+    #[inline]
+    pub fn has_browser(&self) -> bool {
+        self.has_browser
+    }
+
     pub fn get_handshake_allowances(&mut self) -> &mut HandshakeAllowances {
         &mut self.cold.handshake_allowances
+    }
+
+    /// Takes in the leader's report of the allowance of `seats`.
+    pub fn handle_handshake_allowance(&mut self, seats: SeatSet, allowance_ms: u16) {
+        self.cold.handshake_allowances.set_allowance_ms(seats, allowance_ms);
+        self.has_browser = true;
     }
 
     pub fn get_sessions(&mut self) -> &mut Sessions {
@@ -389,6 +414,12 @@ impl Presence {
         frame_us: u64,
         seats: SeatSet,
     ) -> u64 {
+        let extension_us = self.cold.handshake_allowances.get_extension_us(seats);
+        (self.get_window_end_us(tail, frame_us, seats) + extension_us + queue_delay_us).saturating_sub(now_us)
+    }
+
+    /// Returns the local time at which the window of `seats` has passed on both clocks if frames go on.
+    fn get_window_end_us(&self, tail: &History, frame_us: u64, seats: SeatSet) -> u64 {
         let player = self.find_player(seats).copied().unwrap_or_default();
         let mut logged = Window::from_log(tail, seats, frame_us);
         if !seats.is_subset(self.cold.hello_seats) {
@@ -396,12 +427,10 @@ impl Presence {
             let is_claimed = tail.get_group_state(seats).is_some_and(|state| state.session_id.is_some());
             let max_error_us = if is_claimed { tail.get_settings().get_frame_time_us(1) } else { 0 };
             let error_us = logged.end_room_time_us.saturating_sub(player.get_window().end_room_time_us);
-            let allowance_us = self.cold.handshake_allowances.get_allowance_us(seats).max(REDIRECT_ALLOWANCE_US);
-            logged.end_room_time_us += allowance_us.saturating_sub(error_us.min(max_error_us));
+            logged.end_room_time_us += REDIRECT_ALLOWANCE_US.saturating_sub(error_us.min(max_error_us));
         }
         let window = player.get_window().merge(logged);
-        let room_time_end_us = (frame_us + window.end_room_time_us).saturating_sub(get_room_time_us(tail));
-        (window.end_us.max(room_time_end_us) + queue_delay_us).saturating_sub(now_us)
+        window.end_us.max((frame_us + window.end_room_time_us).saturating_sub(get_room_time_us(tail)))
     }
 
     /// Extends the window of `seats` so that room time counts no faster than local time since `reading`. The result is
@@ -446,7 +475,7 @@ impl Presence {
     /// Returns whether a player whose game lacks the last frame may still be within its reconnect window.
     pub fn has_unfinished_players(&self, now_us: u64, history: &History) -> bool {
         self.players.iter().any(|player| {
-            (now_us < player.get_window().end_us || self.may_lack_reports(now_us))
+            (now_us < self.get_extended_end_us(player) || self.may_lack_reports(now_us))
                 && self.is_unfinished(player.seats, history)
         })
     }
@@ -482,12 +511,14 @@ impl Presence {
         self.cold.hello_seats.0 &= !seats.0;
         self.cold.hello_seats.0 |= if hello.has_transport_handshake { 0 } else { seats.0 };
         self.cold.handshake_allowances.handle_hello(seats, hello.has_transport_handshake);
+        self.has_browser |= hello.has_transport_handshake;
         let is_new = !seats.is_empty() && self.cold.sessions.record_hello(arrival.now_us, hello, welcome_nonce);
         let Some(history) = committed.get_history().filter(|_| is_new) else { return };
         let sender = Sender { seats, generation: hello.grant.get_generation(), session_id, claim_count: 0 };
         let access = self.get_access(arrival.now_us, arrival.queue_delay_us, history, sender);
         if !matches!(access, Access::Refused(_)) && !self.precedes_holder(history, sender) {
-            self.handle_contact(arrival, seats, committed, timers);
+            let arrival_us = self.cold.sessions.estimate_arrival_us(hello).unwrap_or(0);
+            self.handle_contact(arrival.limit_queue_delay(arrival_us), seats, committed, timers);
         }
     }
 
@@ -504,8 +535,9 @@ impl Presence {
             end_us: time_us + get_window_us(history),
         };
         // Room time suffices while frames go on. A local time would be too late if this node's clock then stopped.
-        let needs_local_time =
-            !is_present_in_running_log(history, seats, frame_us, time_us) && !arrival.is_log_on_schedule(history);
+        // A replica that reads old datagrams also commits old frames, whose commit times do not date room time.
+        let needs_local_time = !arrival.is_recent()
+            || !is_present_in_running_log(history, seats, frame_us, time_us) && !arrival.is_log_on_schedule(history);
         player.direct =
             player.direct.merge(Window { end_us: if needs_local_time { window.end_us } else { 0 }, ..window });
         // If a leader was stalled for long, either the room was paused or the frame that records this does not commit.
@@ -662,9 +694,10 @@ impl Presence {
             };
             // The log dates a contact up to a tick too late.
             let tick_us = history.get_settings().get_frame_time_us(1);
-            let allowance_us = self.cold.handshake_allowances.get_allowance_us(player.seats).saturating_sub(tick_us);
-            let remaining_allowance_us = allowance_us.saturating_sub(now.room_time_us.saturating_sub(end_room_time_us));
-            let end_us = now.convert_window_end(end_room_time_us, history) + remaining_allowance_us;
+            let is_browser = self.cold.handshake_allowances.is_browser(player.seats);
+            let allowance_us = if is_browser { REDIRECT_ALLOWANCE_US.saturating_sub(tick_us) } else { 0 };
+            let excess_us = now.room_time_us.saturating_sub(end_room_time_us);
+            let end_us = (now.convert_window_end(end_room_time_us, history) + allowance_us).saturating_sub(excess_us);
             player.indirect.end_us = player.indirect.end_us.max(end_us);
         }
     }

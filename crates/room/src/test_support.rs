@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    BootId, Creation, DatagramQueue, Entry, Feature, FrameDelta, Member, MemberId, NodeId, Receipt, RoomSettings,
-    SeatSet, ServerId, SessionId, SlotKind, SlotKinds, Zone,
+    BootId, Creation, DatagramQueue, Entry, Feature, FrameDelta, GatewayHeader, Member, MemberId, NodeId, Receipt,
+    RoomSettings, SeatSet, ServerId, SessionId, SlotKind, SlotKinds, Zone,
 };
 use framelog_replication::{Envelope, Replica, RoomState};
 
@@ -96,6 +96,10 @@ impl crate::Host for TestHost {
 
     fn get_client_queue_delay_us(&self) -> u64 {
         0
+    }
+
+    fn get_gateway_header(&self) -> Option<GatewayHeader> {
+        None
     }
 
     fn take_datagram_budget(&mut self, _: TrafficClass, _: TrafficContent, datagram_count: u32) -> bool {

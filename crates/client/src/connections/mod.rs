@@ -391,8 +391,7 @@ impl Connections {
                 || (is_primary_silent && ((is_primary && !round.has_narrow_uplink) || unreached_us >= HEDGE_TO_ALL_US))
                 || link.path_challenge.is_some();
             // The replica may have lost entries without knowing it. The receipt mostly replaces padding.
-            // A delayed spectator shows with it how far another replica has let it watch.
-            if let Some(receipt) = round.receipt.filter(|_| is_padded || self.is_spectator) {
+            if let Some(receipt) = round.receipt.filter(|_| is_padded) {
                 message.set_unrequested_receipt(receipt);
             }
             let padded_bytes =

@@ -227,6 +227,8 @@ pub struct Player {
     pub edit_snapshot: fn(&mut Vec<u8>),
     /// Changes each message before it is sent.
     pub edit_upstream: Box<dyn Fn(&mut Upstream)>,
+    /// What a gateway adds to its datagrams.
+    pub gateway_header: Option<framelog_protocol::GatewayHeader>,
     pub stats: Stats,
     pub events: Vec<Event>,
     /// The frame, the seat and the payload of each confirmed command.
@@ -275,6 +277,7 @@ impl Player {
             socket_buffer: Vec::new(),
             execution: Execution::Running,
             edit_upstream: Box::new(|_| ()),
+            gateway_header: None,
             render_interval_us: None,
             render_jitter_us: 0,
             frame_cost_us: 0,

@@ -8,7 +8,7 @@ use framelog_cluster::{ApiRequest, ApiResponse, ClusterConfig, CreatedRoom};
 use framelog_fs::MemoryFileSystem;
 use framelog_marker::{HostMemory, LogId};
 use framelog_node::{HistoryConfig, Node, NodeConfig};
-use framelog_protocol::{BootId, KeyRing, Member, MemberId, NodeId, ServerId, Zone};
+use framelog_protocol::{BootId, GatewayHeader, KeyRing, Member, MemberId, NodeId, PacketKind, ServerId, Zone};
 use framelog_testkit::{InstantDriver, StepConditions, StepOutput};
 
 use crate::player::Player;
@@ -336,9 +336,16 @@ impl World {
         self.players[index].run(self.now_us, duration_us, &mut datagrams);
         for (destination, bytes) in datagrams.iter() {
             let player = &mut self.players[index];
+            // A probe carries the first datagram of a round, which is a hello while the session is interrupted.
+            if player.gateway_header == Some(GatewayHeader::Probe)
+                && PacketKind::from_datagram(bytes) != Some(PacketKind::Hello)
+            {
+                continue;
+            }
             if let Some(arrival_us) = player.uplink.transmit(self.now_us, find_node(destination).unwrap(), bytes) {
+                let bytes = player.gateway_header.map_or(bytes.to_vec(), |header| header.encode(bytes));
                 let source = player.address;
-                self.send(arrival_us, source, destination, bytes);
+                self.send(arrival_us, source, destination, &bytes);
             }
         }
         datagrams.clear();

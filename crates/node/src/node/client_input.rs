@@ -4,8 +4,8 @@ use std::net::SocketAddr;
 
 use framelog_peer::PeerMessage;
 use framelog_protocol::{
-    ConnectionId, DecodeError, Hello, HelloReply, Member, OpenError, Refusal, RoomId, UPSTREAM_OVERHEAD_BYTES,
-    encode_unknown_secret_notice, encode_version_mismatch,
+    ConnectionId, DecodeError, GatewayHeader, Hello, HelloReply, Member, OpenError, Refusal, RoomId,
+    UPSTREAM_OVERHEAD_BYTES, encode_unknown_secret_notice, encode_version_mismatch,
 };
 use framelog_replica_manager::Action;
 use framelog_replica_manager::must_refuse_clients;
@@ -77,7 +77,10 @@ impl Node {
     pub(super) fn handle_forwarded_hello(&mut self, sender: &Member, datagram: &[u8]) {
         if let Ok(mut hello) = Hello::open(&self.context.key_ring, datagram) {
             hello.is_contact_only = true;
+            // The sender does not pass on its gateway's header.
+            self.context.gateway_header = Some(GatewayHeader::NewConnection { round_trip_ms: u16::MAX });
             self.deliver_hello(self.context.now_us, sender.client_address.get_primary(), &hello);
+            self.context.gateway_header = None;
             self.run_manager(|manager, view, cluster| {
                 manager.handle_forwarded_hello(view, cluster, hello.room_id, sender)
             });

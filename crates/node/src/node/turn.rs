@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{ConnectionId, DatagramQueue, OpenError, PacketKind};
+use framelog_protocol::{ConnectionId, DatagramQueue, GatewayHeader, OpenError, PacketKind};
 use framelog_room::{CONNECTION_SERIAL_BITS, Stage};
 
 use super::Node;
@@ -38,6 +38,21 @@ impl Node {
     pub fn handle_client_datagram(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) {
         self.begin_call(now_us);
         self.context.client_queue.count_datagram();
+        match GatewayHeader::split(datagram) {
+            Some((header, datagram)) => self.handle_gateway_datagram(now_us, source, header, datagram),
+            None => self.dispatch_client_datagram(now_us, source, datagram),
+        }
+    }
+
+    #[cold]
+    fn handle_gateway_datagram(&mut self, now_us: u64, source: SocketAddr, header: GatewayHeader, datagram: &mut [u8]) {
+        self.context.gateway_header = Some(header);
+        self.dispatch_client_datagram(now_us, source, datagram);
+        self.context.gateway_header = None;
+    }
+
+    #[inline]
+    fn dispatch_client_datagram(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) {
         let result = match PacketKind::from_datagram(datagram) {
             Some(PacketKind::Hello) => self.handle_hello(now_us, source, datagram),
             None if self.reachability.handle_probe(datagram) => Ok(()),

@@ -231,6 +231,10 @@ impl Delivery {
         }
     }
 
+    pub fn find_seats(&mut self, id: ConnectionId) -> Option<SeatSet> {
+        self.connections.find_index(id).map(|index| self.connections.get(index).get_sender().seats)
+    }
+
     pub fn remove_connection(&mut self, id: ConnectionId) {
         self.connections.find_index(id).into_iter().for_each(|index| self.connections.remove(index));
     }

@@ -1,6 +1,7 @@
 //! The time that a browser's return takes before any server hears it: that of its TCP, TLS and WebSocket handshakes.
 //!
-//! Only the leader measures a player's round trip, so it reports the allowance while that player is absent.
+//! A seat is kept for the handshakes at its player's latest round trip. Only the leader measures that, so it reports the
+//! allowance while that player is absent. A datagram has only the allowance of the handshakes that have preceded it.
 //! See `journal/browser-handshakes-cost-the-seat.md`.
 
 use framelog_protocol::{History, MAX_SEAT_COUNT, SeatSet};
@@ -26,13 +27,23 @@ fn calculate_allowance_ms(round_trip_us: u64) -> u16 {
     (allowance_us.max(REDIRECT_ALLOWANCE_US) / 1000) as u16
 }
 
+/// Returns by how much the allowance for handshakes of `round_trip_ms` exceeds the one that every browser has.
+pub(super) fn calculate_extension_us(round_trip_ms: u16) -> u64 {
+    u64::from(calculate_allowance_ms(u64::from(round_trip_ms) * 1000)) * 1000 - REDIRECT_ALLOWANCE_US
+}
+
 impl HandshakeAllowances {
     fn get_allowance_ms(&self, seats: SeatSet) -> u16 {
         seats.iter().next().map_or(0, |seat| self.0[seat])
     }
 
-    pub fn get_allowance_us(&self, seats: SeatSet) -> u64 {
-        u64::from(self.get_allowance_ms(seats)) * 1000
+    pub fn is_browser(&self, seats: SeatSet) -> bool {
+        self.get_allowance_ms(seats) > 0
+    }
+
+    /// Like [`calculate_extension_us`], at the latest round trip of `seats`.
+    pub fn get_extension_us(&self, seats: SeatSet) -> u64 {
+        (u64::from(self.get_allowance_ms(seats)) * 1000).saturating_sub(REDIRECT_ALLOWANCE_US)
     }
 
     pub fn set_allowance_ms(&mut self, seats: SeatSet, allowance_ms: u16) {
@@ -55,7 +66,7 @@ impl HandshakeAllowances {
     ) {
         for &seats in &history.get_creation().seat_groups {
             let is_open = || history.get_group_state(seats).is_some_and(|state| !state.is_closed());
-            if !is_absent(history, seats) || !is_open() || self.get_allowance_ms(seats) == 0 {
+            if !is_absent(history, seats) || !is_open() || !self.is_browser(seats) {
                 continue;
             }
             let allowance_ms = find_round_trip_us(seats).map_or(self.get_allowance_ms(seats), calculate_allowance_ms);

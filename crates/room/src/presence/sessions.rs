@@ -203,6 +203,13 @@ impl Sessions {
         is_new
     }
 
+    /// Returns when `hello` would have arrived without a wait for handshakes or in a queue, by its age and its session's
+    /// start. Returns `None` if no hello or report of that session is recorded.
+    pub fn estimate_arrival_us(&self, hello: &Hello) -> Option<u64> {
+        let start_us = self.records[self.find_index(hello.into())?].undiscounted_start_us;
+        Some((u64::from(hello.session_age_ms) * 1000).saturating_add_signed(start_us))
+    }
+
     pub fn record_report(&mut self, now_us: u64, report: SessionReport) {
         let index = self.find_or_insert_index(report.key);
         self.limit_start(index, now_us as i64 - i64::from(report.age_ms) * 1000, true);

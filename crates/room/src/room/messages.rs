@@ -23,7 +23,9 @@ impl Room {
         id_prefix: u32,
         host: &mut impl Host,
     ) {
-        if !self.admit_hello(source, hello, host) {
+        if self.is_late_return(now_us, hello.grant.get_seats(), Some(hello), host)
+            || !self.admit_hello(source, hello, host)
+        {
             return;
         }
         if !self.replica.has_client_contact() {
@@ -74,7 +76,7 @@ impl Room {
             }
             (RoomMessage::Differences(_) | RoomMessage::OpenReports(_), _) => {}
             (RoomMessage::HandshakeAllowance { seats, allowance_ms }, _) => {
-                self.presence.get_handshake_allowances().set_allowance_ms(seats, allowance_ms)
+                self.presence.handle_handshake_allowance(seats, allowance_ms)
             }
             (RoomMessage::Contact(report), _) => self.handle_contact_report(now_us, report, peer, host),
             (RoomMessage::Session(report), _) => self.handle_session_report(now_us, report, peer, host),

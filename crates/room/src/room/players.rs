@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{ConnectionId, Member, MemberId, OpenError, Receipt, SeatSet, Upstream};
+use framelog_protocol::{ConnectionId, Hello, Member, MemberId, OpenError, Receipt, SeatSet, Upstream};
 
 use super::Room;
 use crate::delivery::Received;
@@ -32,6 +32,14 @@ impl Room {
         datagram: &mut [u8],
         host: &mut impl Host,
     ) -> Result<(), OpenError> {
+        if self.presence.has_browser()
+            && self
+                .delivery
+                .find_seats(connection_id)
+                .is_some_and(|seats| self.is_late_return(now_us, seats, None, host))
+        {
+            return Ok(());
+        }
         let received =
             self.delivery.receive(now_us, (source, connection_id), datagram, &self.committed, &mut self.timers, host);
         // A borrow spares the copy of the message.
@@ -60,6 +68,13 @@ impl Room {
         }
         self.schedule_contact_report(now_us);
         Ok(())
+    }
+
+    /// Returns whether the current datagram of `seats` is to be discarded. It is not refused, because a slower connection
+    /// of the same browser may have begun in time.
+    pub(super) fn is_late_return(&self, now_us: u64, seats: SeatSet, hello: Option<&Hello>, host: &impl Host) -> bool {
+        let arrival = self.get_arrival(now_us, host);
+        self.presence.is_late_return(arrival, (host.get_gateway_header(), hello), seats, &self.committed)
     }
 
     /// Takes in a player's message from `relay`, which is a follower or a leader that is handing over.

@@ -111,29 +111,26 @@ fn a_server_whose_clock_stops_does_not_extend_the_window() {
     }
 }
 
-/// For 2 s, clients reach only a paused server. `offset_s` into that time, one player of each room drops for 19.3 s.
-fn assert_seats_are_kept_after_packets_to_a_paused_server(offset_s: f64) {
+/// For 2 s, clients reach only a paused server. `offset_s` into that time, one player of each room drops for `absence_s`.
+/// Returns whether a seat is refused.
+fn has_refusal_after_packets_to_a_paused_server(offset_s: f64, absence_s: f64) -> bool {
     let kinds = ["kind = 'pause'", "kind = 'partition', peer = 'clients'", "kind = 'partition', peer = 'clients'"];
     let faults = Vec::from_iter((0..).zip(kinds).map(|(zone, kind)| {
         format!("{{ at_s = 2, target = 'zone:{zone}', expect = 'pause', duration_s = 2, {kind} }}")
     }));
     let mut scenario = create_scenario(3, 26, &faults.join(","));
     scenario.rooms.probe_fraction = 0.0;
-    let event = format!("at_s = {}\nkind = 'outage'\nselect = 'seats:0'\nabsence_s = 19.3", 2.0 + offset_s);
+    let event = format!("at_s = {}\nkind = 'outage'\nselect = 'seats:0'\nabsence_s = {absence_s}", 2.0 + offset_s);
     scenario.client_events.push(toml::from_str(&event).unwrap());
-    let report = simulate_scenario(&scenario).report;
-    assert!(report.metrics.get("refusal_p99_ms").is_none(), "a seat is refused after 19.3 s: {report}");
+    simulate_scenario(&scenario).report.metrics.get("refusal_p99_ms").is_some()
 }
 
 #[test]
-fn a_player_who_drops_just_after_a_server_was_paused_has_the_whole_window() {
-    assert_seats_are_kept_after_packets_to_a_paused_server(0.1);
-}
-
-#[test]
-#[should_panic(expected = "a seat is refused after 19.3 s")]
-fn known_issue_packets_that_reach_only_a_paused_server_restart_the_window() {
-    assert_seats_are_kept_after_packets_to_a_paused_server(1.8);
+fn packets_that_reach_only_a_paused_server_restart_the_window() {
+    for offset_s in [0.1, 0.7, 1.0, 1.8] {
+        assert!(!has_refusal_after_packets_to_a_paused_server(offset_s, 19.3), "refused at offset {offset_s} s");
+        assert!(has_refusal_after_packets_to_a_paused_server(offset_s, 21.05), "seated at offset {offset_s} s");
+    }
 }
 
 #[test]

@@ -2,6 +2,7 @@
 
 use framelog_client::{Feature, RoomSettings};
 use framelog_cluster::{ApiRequest, ApiResponse};
+use framelog_protocol::GatewayHeader;
 
 use super::*;
 
@@ -128,17 +129,29 @@ fn end_room(world: &mut World) {
     world.call_api(ApiRequest::EndRoom { room_id: world.get_room().room_id });
 }
 
-/// Returns the state of a browser whose first attempt starts `attempt_ms` after its last packet, and takes
-/// `handshake_count` round trips before its first datagram. `inject_fault` runs 1 s into the outage.
-fn reconnect_browser(
-    (round_trip_ms, attempt_ms, handshake_count): (u64, u64, u64),
-    inject_fault: fn(&mut World),
-) -> SessionState {
-    let mut world = World::with_players(SETTINGS, SessionConfig::default());
+/// Returns a match in which player 0 is a browser with `round_trip_ms`, and has just gone offline.
+fn disconnect_browser(settings: RoomSettings, round_trip_ms: u64) -> World {
+    let mut world = World::with_players(settings, SessionConfig::default());
     world.players[0].session.disable_address_racing();
     world.players[0].set_rtt_ms(round_trip_ms);
     world.run_for_ms(6000);
     world.players[0].set_link_up(false);
+    world
+}
+
+/// Returns the state of a browser whose first attempt starts `attempt_ms` after its last packet, and takes
+/// `handshake_count` round trips before its first datagram. `inject_fault` runs 1 s into the outage.
+fn reconnect_browser(timing: (u64, u64, u64), inject_fault: fn(&mut World)) -> SessionState {
+    finish_browser_outage(disconnect_browser(SETTINGS, timing.0), timing, inject_fault)
+}
+
+fn finish_browser_outage(
+    mut world: World,
+    (round_trip_ms, attempt_ms, handshake_count): (u64, u64, u64),
+    inject_fault: fn(&mut World),
+) -> SessionState {
+    world.players[0].gateway_header =
+        (handshake_count > 0).then_some(GatewayHeader::NewConnection { round_trip_ms: round_trip_ms as u16 });
     let end_us = world.now_us + (attempt_ms + handshake_count * round_trip_ms) * 1000;
     world.run_for_ms(1000);
     inject_fault(&mut world);
@@ -292,9 +305,46 @@ fn fast_clock_of_a_follower_does_not_shorten_the_window_after_the_end() {
 }
 
 #[test]
-#[should_panic(expected = "left: Playing")]
-fn known_issue_a_browser_that_needs_no_handshake_is_refused_after_21_s() {
-    assert_eq!(reconnect_browser((400, 21_000, 0), |_| {}), SEAT_EXPIRED);
+fn a_browser_that_needs_no_handshake_is_refused_after_21_s() {
+    for round_trip_ms in [400, 600] {
+        for inject_fault in [|_: &mut World| {}, stop_leader] {
+            assert_eq!(reconnect_browser((round_trip_ms, 19_400, 0), inject_fault), SessionState::Playing);
+            assert_eq!(reconnect_browser((round_trip_ms, 21_000, 0), inject_fault), SEAT_EXPIRED);
+        }
+        assert_eq!(reconnect_browser((round_trip_ms, 19_400, 0), end_room), SessionState::Ended);
+        let refusal = SessionState::Failed(SessionError::Refused(Refusal::RoomEnded));
+        assert_eq!(reconnect_browser((round_trip_ms, 21_000, 0), end_room), refusal);
+    }
+}
+
+#[test]
+fn a_browser_that_returns_on_a_faster_network_is_refused_after_21_s() {
+    for tick_hz in [1, 10, 60] {
+        for (attempt_ms, is_seated) in [(19_400 + 650, true), (21_000, false)] {
+            let world = disconnect_browser(SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000), 600);
+            let state = finish_browser_outage(world, (20, attempt_ms, 3), |_| {});
+            assert_eq!(state != SEAT_EXPIRED, is_seated, "{tick_hz} Hz, {attempt_ms} ms");
+        }
+    }
+}
+
+#[test]
+fn the_hello_in_a_probe_counts_from_when_it_was_sealed() {
+    for (attempt_ms, handshakes_ms, is_seated) in [(19_400 + 250, 1200, true), (21_000, 600, false), (21_000, 0, false)]
+    {
+        let mut world = disconnect_browser(SETTINGS, 600);
+        world.run_for_ms(attempt_ms);
+        let player = &mut world.players[0];
+        player.gateway_header = Some(GatewayHeader::Probe);
+        player.uplink.delay_us += handshakes_ms * 1000;
+        player.set_link_up(true);
+        world.run_for_ms(2500);
+        let player = &mut world.players[0];
+        player.gateway_header = None;
+        player.set_rtt_ms(600);
+        world.run_for_ms(4000);
+        assert_eq!(world.players[0].session.get_state() != SEAT_EXPIRED, is_seated, "{attempt_ms}, {handshakes_ms} ms");
+    }
 }
 
 #[test]
