@@ -2,13 +2,14 @@
 
 use std::collections::VecDeque;
 
+use framelog_marker::DiskProof;
 use framelog_protocol::ServerId;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
 use crate::configuration::{Peer, View};
 use crate::datagram::DatagramCodec;
-use crate::host::{Config, Destination, DiskProof, Output};
+use crate::host::{Config, Destination, Output};
 use crate::identity::{Affiliation, ForgottenDisk, Identity};
 use crate::ids::{DiskId, Epoch, RunId};
 use crate::members::MemberTable;
@@ -16,6 +17,7 @@ use crate::message::{Message, Sender};
 use crate::storage::{Record, StoredState, Writer};
 use crate::timing::REPORT_INTERVAL_US;
 
+const MAX_BOOT_COUNT: usize = 32;
 /// Beyond this many messages that wait for a sync, further ones are dropped.
 const MAX_HELD_MESSAGE_COUNT: usize = 4096;
 
@@ -38,14 +40,13 @@ pub(crate) struct Context {
 }
 
 impl Context {
-    /// The run goes on only if its latest boot is verified. The marker alone does not show that, because a boot may have
-    /// ended before it stored its new run.
-    pub fn new(host_now_us: u64, config: Config, stored: StoredState, proof: &DiskProof) -> Self {
+    /// The run goes on only if the disk's previous boot is verified.
+    pub fn new(host_now_us: u64, config: Config, stored: StoredState, proof: DiskProof) -> Self {
         let mut random = SmallRng::seed_from_u64(config.random_seed);
         let identity = stored.identity.unwrap_or_else(|| Identity {
             disk_id: DiskId::draw(&mut random),
             run_id: RunId::default(),
-            boot_id: framelog_protocol::BootId::UNKNOWN,
+            boot_ids: Vec::new(),
             is_outdated: false,
             affiliation: Affiliation::Empty,
             promise: Epoch::default(),
@@ -67,11 +68,12 @@ impl Context {
             held_messages: VecDeque::new(),
         };
         context.update_identity(|identity| {
-            if !proof.verified_boot_ids.contains(&identity.boot_id) {
+            if proof.verified_boot_count < 2 || identity.boot_ids.is_empty() {
                 identity.run_id = new_run_id;
                 identity.is_outdated |= proof.is_outdated;
             }
-            identity.boot_id = boot_id;
+            identity.boot_ids.push(boot_id);
+            identity.boot_ids.drain(..identity.boot_ids.len().saturating_sub(MAX_BOOT_COUNT));
         });
         context
     }
@@ -169,8 +171,12 @@ impl Context {
     pub fn handle_synced(&mut self, sequence: u64) {
         self.writer.handle_synced(self.now_us, sequence);
         let synced_count = self.held_messages.partition_point(|(sequence, ..)| self.writer.is_synced(*sequence));
-        for (_, destination, message) in Vec::from_iter(self.held_messages.drain(..synced_count)) {
-            self.send_to_destination(destination, message);
+        let mut messages = Vec::from_iter(self.held_messages.drain(..synced_count)).into_iter().peekable();
+        while let Some((_, destination, message)) = messages.next() {
+            if !matches!((&message, messages.peek()), (Message::Raft(raft), Some((.., Message::Raft(next)))) if next.supersedes(raft))
+            {
+                self.send_to_destination(destination, message);
+            }
         }
     }
 }

@@ -42,15 +42,6 @@ impl Config {
     }
 }
 
-/// What the disk marker says of the stored batches. The default is a start without a marker.
-#[derive(Clone, Debug, Default)]
-pub struct DiskProof {
-    /// The earlier boots of which the disk provably has every synced batch, and since which it was not replaced.
-    pub verified_boot_ids: Vec<BootId>,
-    /// The disk provably lacks synced batches.
-    pub is_outdated: bool,
-}
-
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Seeds {
     /// May include this server.

@@ -31,8 +31,8 @@ pub(crate) type ForgottenDisk = (ServerId, DiskId);
 pub(crate) struct Identity {
     pub disk_id: DiskId,
     pub run_id: RunId,
-    /// The latest boot of the run.
-    pub boot_id: BootId,
+    /// The latest boots that have written the disk, oldest first, by which the disk marker is found.
+    pub boot_ids: Vec<BootId>,
     /// The disk is known to have lost writes, and has not been made a voter since.
     pub is_outdated: bool,
     pub affiliation: Affiliation,

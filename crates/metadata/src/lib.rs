@@ -4,6 +4,7 @@
 //! `docs/internals/metadata.md` has the design.
 
 mod api;
+mod append_buffer;
 mod checkpoint;
 mod client;
 mod codec;
@@ -37,5 +38,5 @@ pub use members::TableVersion;
 pub use metadata::Metadata;
 pub use recovery::get_recovery_quorum;
 pub use registry::RegistrySize;
-pub use storage::{Batch, RestoreError, StoredState};
+pub use storage::{Batch, LOG_ID, RestoreError, StoredState};
 pub use timing::TICK_US;

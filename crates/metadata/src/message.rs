@@ -40,6 +40,11 @@ pub(crate) enum Message {
         results: Vec<(RequestId, RequestResult)>,
     },
     Raft(RaftMessage),
+    /// The follower has later entries of the leader's term, and lacks these.
+    Gap {
+        run_id: RunId,
+        indices: std::ops::Range<u64>,
+    },
     /// The sender's state includes this entry. A receiver that lacks it asks for the state.
     Offer(Position),
     /// The receiver has the chunks below `first_index`.
@@ -185,6 +190,15 @@ impl RaftMessage {
             context: message.context.to_vec(),
             entries: message.entries.iter().map(LogEntry::from_raft).collect(),
         })
+    }
+
+    /// Returns whether both are acknowledgements, and this one makes `earlier` redundant.
+    pub fn supersedes(&self, earlier: &Self) -> bool {
+        let get_key =
+            |message: &Self| (message.epoch, message.receiver_run_id, message.term, message.kind, message.rejection);
+        let is_acknowledgement =
+            RAFT_KINDS[usize::from(self.kind)] == MessageType::MsgAppendResponse && self.rejection.is_none();
+        is_acknowledgement && get_key(self) == get_key(earlier) && self.index >= earlier.index
     }
 
     pub fn into_raft(self) -> Option<eraftpb::Message> {

@@ -3,11 +3,12 @@
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 
+use framelog_marker::DiskProof;
 use framelog_protocol::ServerId;
 
 use crate::api::{MemberInfo, MemberState, Request, RequestError, RequestId, Waits};
 use crate::context::Context;
-use crate::host::{Config, DiskProof, Output, Seeds, Status};
+use crate::host::{Config, Output, Seeds, Status};
 use crate::members::TableVersion;
 use crate::operation::Operation;
 use crate::recovery::{Mandate, Recovery};
@@ -28,7 +29,8 @@ pub struct Metadata {
 }
 
 impl Metadata {
-    pub fn open(now_us: u64, config: Config, mut stored: StoredState, proof: &DiskProof) -> Self {
+    /// `proof` is the disk marker's for [`StoredState::describe_log`].
+    pub fn open(now_us: u64, config: Config, mut stored: StoredState, proof: DiskProof) -> Self {
         let log = stored.take_log();
         let context = Context::new(now_us, config, stored, proof);
         let mut metadata =

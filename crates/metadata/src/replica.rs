@@ -1,12 +1,14 @@
 //! One run's part in one epoch: the adapter of the `raft` crate, and the state to which it applies entries.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::ops::Range;
 
 use framelog_protocol::ServerId;
 use raft::eraftpb::{self, ConfChangeSingle, ConfChangeTransition, ConfChangeType, ConfChangeV2, MessageType};
 use raft::{RawNode, StateRole};
 use rand::Rng;
 
+use crate::append_buffer::{AppendBuffer, MAX_INFLIGHT_COUNT};
 use crate::codec::encode_value;
 use crate::configuration::{Configuration, Peer, View};
 use crate::context::Context;
@@ -18,8 +20,8 @@ use crate::registry::{CommandBatch, Outcome, Registry};
 use crate::storage::Record;
 use crate::timing::{ELECTION_TICK_COUNT, ELECTION_TIMEOUT_US, HEARTBEAT_TICK_COUNT, SILENCE_TIMEOUT_US, TICK_US};
 
-/// The unacknowledged appends to one follower.
-const MAX_INFLIGHT_COUNT: usize = 256;
+/// The appends that answer one report of a gap.
+const MAX_REPEATED_COUNT: usize = 64;
 /// Failed elections raise the timeout up to this, which outlasts the syncs of a slow disk.
 const MAX_ELECTION_TICK_COUNT: usize = 2 * (SILENCE_TIMEOUT_US / TICK_US) as usize;
 
@@ -46,6 +48,7 @@ pub(crate) struct Replica {
     unsynced_readies: VecDeque<(u64, u64)>,
     /// The run from which each server has last sent a message. It may be missing from the applied configuration.
     heard_runs: BTreeMap<ServerId, RunId>,
+    append_buffer: AppendBuffer,
     election_tick_count: usize,
     failed_election_count: u32,
     /// When the replica has last led or heard its leader.
@@ -104,6 +107,7 @@ impl Replica {
             progress: Vec::new(),
             unsynced_readies: VecDeque::new(),
             heard_runs: BTreeMap::new(),
+            append_buffer: AppendBuffer::default(),
             election_tick_count: 0,
             failed_election_count: 0,
             leader_contact_us: None,
@@ -177,11 +181,18 @@ impl Replica {
         let sender_run_id = message.sender_run_id;
         let Some(message) = message.into_raft().filter(|_| !self.is_halted(context)) else { return };
         self.heard_runs.insert(sender_id, sender_run_id);
-        // An error means a response from a run that was removed.
-        _ = self.node.step(message);
+        let mut next_message = self.append_buffer.hold_early_append(&self.node.raft, message);
+        while let Some(message) = next_message {
+            // An error means a response from a run that was removed.
+            _ = self.node.step(message);
+            next_message = self.append_buffer.take_next_append(&self.node.raft);
+        }
         if self.node.raft.leader_id == sender_run_id.0 {
             self.leader_contact_us = Some(context.now_us);
             self.reset_election_timeout(context);
+            if let Some(indices) = self.append_buffer.find_overdue_gap(context.now_us, &self.node.raft) {
+                context.send_message(sender_id, Message::Gap { run_id: RunId(self.node.raft.id), indices });
+            }
         }
         self.process_ready(context);
     }
@@ -360,6 +371,29 @@ impl Replica {
     /// Returns the last index that `peer` is known to have on disk.
     pub fn get_matched_index(&self, peer: &Peer) -> u64 {
         self.node.raft.prs().get(peer.run_id.0).map_or(0, |progress| progress.matched)
+    }
+
+    /// Repeats the first appends of `indices`, without the library's return to probing.
+    pub fn repeat_appends(&mut self, context: &mut Context, run_id: RunId, indices: Range<u64>) {
+        if indices.start < self.node.store().entries.first_index {
+            // `offer_snapshots` goes on from here.
+            return self.node.raft.mut_prs().get_mut(run_id.0).into_iter().for_each(raft::Progress::become_probe);
+        }
+        let (raft, log) = (&self.node.raft, self.node.store());
+        for index in indices.take_while(|index| *index < log.entries.get_end_index()).take(MAX_REPEATED_COUNT) {
+            let message = eraftpb::Message {
+                msg_type: MessageType::MsgAppend,
+                from: raft.id,
+                to: run_id.0,
+                term: raft.term,
+                index: index - 1,
+                log_term: raft.raft_log.term(index - 1).expect("the entry is in memory or precedes the first"),
+                commit: raft.raft_log.committed,
+                entries: log.entries.iter_from(index).take(1).map(|entry| entry.clone().into_raft(index)).collect(),
+                ..eraftpb::Message::default()
+            };
+            self.send_raft_message(context, &message, false);
+        }
     }
 
     /// Offers the state to the followers that need entries which have left memory.

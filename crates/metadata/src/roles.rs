@@ -127,6 +127,10 @@ impl Roles {
                 }
             }
             (Message::Raft(message), _) => self.voter.handle_raft_message(context, sender_id, message),
+            (Message::Gap { run_id, indices }, _) => {
+                let replica = self.voter.replica.as_mut().filter(|_| self.leader.is_some());
+                replica.into_iter().for_each(|replica| replica.repeat_appends(context, run_id, indices.clone()));
+            }
             (Message::Offer(position), _) => self.voter.handle_offer(context, sender_id, position),
             (Message::RequestChunks { transfer_id, first_index, indices }, _) => {
                 self.voter.handle_chunk_request(context, sender_id, (transfer_id, first_index, &indices));

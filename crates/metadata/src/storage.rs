@@ -3,6 +3,8 @@
 //! A checkpoint is part of that sequence. Its chunks lie between other records, and once it is complete the batches before its
 //! start can be released. So one log holds everything, and the disk marker covers it.
 
+use framelog_marker::{LogId, RestoredLog};
+use framelog_protocol::BootId;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{append_value, decode_values};
@@ -13,6 +15,9 @@ use crate::members::{MemberRow, MemberTable};
 use crate::registry::Registry;
 
 const FORMAT_VERSION: u8 = 1;
+
+/// The name of the batches in the disk marker.
+pub const LOG_ID: LogId = LogId(1 << 16);
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Record {
@@ -64,6 +69,7 @@ pub(crate) struct StoredBytes {
 pub struct StoredState {
     pub(crate) identity: Option<Identity>,
     pub(crate) members: MemberTable,
+    first_sequence: Option<u64>,
     pub(crate) last_sequence: u64,
     pub(crate) stored_bytes: StoredBytes,
     snapshot: Option<Snapshot>,
@@ -78,9 +84,17 @@ impl StoredState {
         let Some((&FORMAT_VERSION, records)) = bytes.split_first() else {
             return Err(RestoreError::UnsupportedVersion(bytes.first().copied()));
         };
+        self.first_sequence.get_or_insert(sequence);
         self.last_sequence = sequence;
         self.stored_bytes.later_bytes += bytes.len();
         decode_values(records)?.into_iter().try_for_each(|record| self.restore_record(record))
+    }
+
+    /// Returns what the disk marker compares.
+    pub fn describe_log(&self, new_boot_id: BootId) -> RestoredLog {
+        let boot_ids = self.identity.as_ref().map(|identity| identity.boot_ids.clone()).unwrap_or_default();
+        let (first_sequence, last_sequence) = (self.first_sequence.unwrap_or(1), self.last_sequence);
+        RestoredLog { id: LOG_ID, boot_ids, new_boot_id, first_sequence, last_sequence }
     }
 
     fn restore_record(&mut self, record: Record) -> Result<(), RestoreError> {

@@ -2,11 +2,12 @@
 
 use std::ops::Range;
 
+use framelog_metadata::{MemberState, Request};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::checker::Checker;
-use crate::harness::{Harness, MS, SECOND};
+use crate::harness::{Harness, MS, SECOND, get_id};
 use crate::server::Disk;
 
 const FAULT_DURATION_US: u64 = 60 * SECOND;
@@ -14,7 +15,7 @@ const STEP_US: u64 = 10 * MS;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Damage {
-    /// One server at a time has an empty, old or earlier disk. No commit may be lost.
+    /// One server at a time has an empty, old, earlier or forgotten disk. No commit may be lost.
     OneDisk,
     /// Any servers have old disks that the marker exposes, and any but one empty disks. Their rooms survive, so sweeps
     /// lose nothing. With only empty disks they would see a first start.
@@ -29,6 +30,8 @@ struct Schedule {
     /// Each server's earlier disk, and whether it was left as a whole, with its marker.
     backups: Vec<Option<(Disk, bool)>>,
     damaged_index: Option<usize>,
+    /// An operator's `forget` may be in progress until then.
+    forgetting_until_us: u64,
     draining_indices: Vec<usize>,
 }
 
@@ -45,6 +48,25 @@ impl Schedule {
             (Some((backup, _)), _) => backup.as_outdated(),
         };
         self.harness.restart_with_disk(index, disk);
+    }
+
+    /// The server keeps running behind a partition, or returns later with the forgotten disk.
+    fn forget_server(&mut self, index: usize) {
+        let harness = &mut self.harness;
+        let Some(&origin) = harness.list_running().choose(&mut harness.random) else { return };
+        if self.damage == Damage::OneDisk && *self.damaged_index.get_or_insert(index) == index {
+            harness.servers[index].side = 3;
+            harness.start_call(origin, |metadata| metadata.forget_server(get_id(index)));
+            self.forgetting_until_us = harness.now_us + 12 * SECOND;
+        }
+    }
+
+    fn replace_forgotten_disks(&mut self) {
+        for index in self.harness.list_running() {
+            if self.harness.get_status(index).is_disk_forgotten {
+                self.harness.restart_with_disk(index, Disk::default());
+            }
+        }
     }
 
     fn heal_network(&mut self) {
@@ -95,7 +117,16 @@ impl Schedule {
                 harness.restart_with_disk(index, original.without_marker());
                 self.backups[index] = Some((original, true));
             }
-            72..84 => self.damage_disk(index),
+            72..82 => self.damage_disk(index),
+            82..85 => self.forget_server(index),
+            85..88 => {
+                for index in harness.list_running() {
+                    if harness.get_status(index).is_vote_released {
+                        harness.submit_request(index, Request::Leave);
+                    }
+                }
+                self.replace_forgotten_disks();
+            }
             _ => self.heal_network(),
         }
     }
@@ -107,6 +138,13 @@ impl Schedule {
         let has_same_voters = statuses
             .windows(2)
             .all(|pair| (&pair[0].voter_ids, pair[0].epoch_number) == (&pair[1].voter_ids, pair[1].epoch_number));
+        let knows_forgotten_disk =
+            |index| self.harness.get_metadata(index).iter_members().any(|info| info.state == MemberState::Forgotten);
+        if self.harness.now_us < self.forgetting_until_us
+            || self.harness.list_running().into_iter().any(knows_forgotten_disk)
+        {
+            return;
+        }
         if statuses.len() == self.harness.servers.len() && self.harness.is_every_server_ready() && has_same_voters {
             self.damaged_index = None;
         }
@@ -127,6 +165,7 @@ fn run_schedule(seed: u64, damage: Damage) -> [u64; 3] {
         damage,
         backups: vec![None; server_count],
         damaged_index: None,
+        forgetting_until_us: 0,
         draining_indices: Vec::new(),
     };
     let mut checker = Checker::default();
@@ -135,6 +174,7 @@ fn run_schedule(seed: u64, damage: Damage) -> [u64; 3] {
         let has_faults = step < FAULT_DURATION_US / STEP_US;
         if !has_faults {
             schedule.heal_network();
+            schedule.replace_forgotten_disks();
             schedule.harness.kill_servers(schedule.draining_indices.drain(..));
         } else if schedule.harness.random.random_bool(fault_probability) {
             schedule.check_repair();

@@ -158,6 +158,17 @@ fn twelve_servers_create_8300_rooms_a_second_through_the_death_of_the_leader() {
 }
 
 #[test]
+fn reordering_and_loss_do_not_multiply_the_appends() {
+    for loss_ratio in [0.0, 0.01] {
+        let (mut harness, mut load) = (Harness::start_cluster(12, 1), Load { match_us: 0, ..Load::default() });
+        harness.loss_ratio = loss_ratio;
+        load.measure(&mut harness, |load, harness| load.run_for(harness, 25_000, SECOND));
+        // A creation and its end take 90 bytes in each of eight appends, and 150 bytes of responses.
+        assert!(harness.servers[harness.find_leader()].sent_bytes < 2 * 25_000 * (8 * 90 + 150));
+    }
+}
+
+#[test]
 #[ignore = "a measurement"]
 fn deep_highest_rates_of_twelve_servers() {
     for rate in [25_000, 50_000, 100_000, 200_000] {

@@ -4,16 +4,17 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::Rc;
 use std::time::Duration;
 
+use framelog_marker::{Marker, start_boot};
 use framelog_metadata::{
-    AdoptedRoom, Batch, Config, DiskProof, LineageId, Metadata, RequestId, Seeds, StoredState, Waits,
+    AdoptedRoom, Batch, Config, LOG_ID, LineageId, Metadata, RequestId, Seeds, StoredState, Waits,
 };
 use framelog_protocol::{BootId, RoomId, ServerId, Zone};
 
 #[derive(Clone, Default)]
 pub struct Disk {
     pub batches: VecDeque<(u64, Rc<[u8]>)>,
-    /// What the marker in the host's memory says of this disk.
-    pub proof: DiskProof,
+    /// Those in the memory of the disk's host. The last is that of the latest boot.
+    pub markers: Vec<Marker>,
     /// No batch has recorded yet that the disk is outdated. A power loss at that time would make it an unexposed old disk.
     pub is_exposure_pending: bool,
 }
@@ -21,6 +22,8 @@ pub struct Disk {
 impl Disk {
     pub fn append_batch(&mut self, batch: Batch) {
         self.is_exposure_pending = false;
+        let marker = self.markers.last_mut().expect("a boot stores its marker before it writes");
+        marker.record_sync(LOG_ID, batch.sequence, batch.release_sequence.unwrap_or(0));
         self.batches.push_back((batch.sequence, batch.bytes.into()));
         // Segments make a real log keep a few more batches than it must.
         let first_sequence = batch.release_sequence.map_or(0, |sequence| sequence - sequence % 7);
@@ -32,7 +35,7 @@ impl Disk {
     }
 
     pub fn without_marker(&self) -> Self {
-        Self { proof: DiskProof { is_outdated: self.is_exposure_pending, ..DiskProof::default() }, ..self.clone() }
+        Self { markers: Vec::new(), ..self.clone() }
     }
 
     /// Returns this copy as the marker of a later state finds it.
@@ -91,9 +94,12 @@ impl Server {
         let mut stored = StoredState::default();
         self.disk.batches.iter().for_each(|(sequence, bytes)| stored.restore_batch(*sequence, bytes).unwrap());
         (self.config.boot_id, self.config.random_seed) = (boot_id, boot_id.0);
-        let mut metadata = Metadata::open(now_us, self.config.clone(), stored, &self.disk.proof);
+        let mut start = start_boot(&self.disk.markers, &[stored.describe_log(boot_id)]);
+        start.replaced_index.into_iter().for_each(|index| _ = self.disk.markers.remove(index));
+        self.disk.markers.push(start.marker);
+        start.proofs[0].is_outdated |= self.disk.is_exposure_pending;
+        let mut metadata = Metadata::open(now_us, self.config.clone(), stored, start.proofs[0]);
         metadata.set_seeds(self.seeds.clone());
-        self.disk.proof.verified_boot_ids.push(boot_id);
         self.process =
             Some(Process { metadata, unsynced_batches: VecDeque::new(), is_syncing: false, wake_us: 0, sweep: None });
     }

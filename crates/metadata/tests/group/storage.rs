@@ -68,6 +68,24 @@ fn a_batch_of_a_later_format_is_refused() {
 }
 
 #[test]
+fn the_marker_makes_an_old_or_truncated_disk_a_learner() {
+    for has_lost_start in [false, true] {
+        let mut harness = start_with_small_logs(3);
+        let follower = (harness.find_leader() + 1) % 3;
+        let (backup, cursor) = (harness.servers[follower].disk.clone(), harness.read_feed(0, None).cursor);
+        let room_ids = harness.create_rooms(0, 200);
+        harness.kill_servers([follower]);
+        let mut disk = harness.servers[follower].disk.clone();
+        disk.batches = if has_lost_start { disk.batches.split_off(8) } else { backup.batches };
+        harness.restart_with_disk(follower, disk);
+        harness.wait_until_ready(5 * SECOND);
+        harness.kill_servers([harness.find_leader()]);
+        harness.assert_rooms_survived(follower, &room_ids, cursor);
+        harness.kill_servers([follower]);
+    }
+}
+
+#[test]
 fn a_panic_of_the_library_costs_one_log_and_no_commit() {
     let mut harness = Harness::start_cluster(3, 1);
     let follower = (harness.find_leader() + 1) % 3;
@@ -106,9 +124,14 @@ fn altered_datagrams_and_batches_end_no_process() {
         let (mut stored, mut batches) = (StoredState::default(), batches.clone());
         alter_bytes(&mut harness, &mut batches[altered_index]);
         _ = (1..).zip(&batches).try_for_each(|(sequence, bytes)| stored.restore_batch(sequence, bytes));
-        _ = framelog_metadata::Metadata::open(0, harness.servers[0].config.clone(), stored, &Default::default())
-            .poll(0)
-            .count();
+        _ = framelog_metadata::Metadata::open(
+            0,
+            harness.servers[0].config.clone(),
+            stored,
+            framelog_marker::DiskProof::UNVERIFIED,
+        )
+        .poll(0)
+        .count();
     }
     let (datagrams, mut malformed_count) = (harness.captured_datagrams.clone(), 0);
     for step in 0..40_000 {
