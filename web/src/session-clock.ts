@@ -2,7 +2,7 @@
 const MIN_SLEEP_MS = 500;
 
 /**
- * A monotonic clock that also counts the time in which the device slept, as a session's witness lease needs.
+ * A monotonic clock that also counts the time in which the device slept, so that a session can measure its absence.
  * `performance.now` stops during sleep on most systems, and the wall clock does not.
  */
 export class SessionClock {

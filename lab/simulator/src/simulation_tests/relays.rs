@@ -112,3 +112,23 @@ fn a_server_that_restarts_with_the_client_address_of_another_has_no_replica_afte
         assert_eq!(simulation.sum_metric(|metrics| metrics.under_replicated_room_count), 0, "disk = {disk:?}");
     }
 }
+
+#[test]
+fn a_new_leader_does_not_restart_the_wait_for_the_zone_of_a_voter_without_a_link() {
+    let mut simulation = start_cluster(4, 8, ROOM_CLASS);
+    simulation.run_for_s(3);
+    // Servers 1 and 2 are the only ones of their zones.
+    simulation.cut_links(1, &[2]);
+    simulation.run_for_s(12);
+    simulation.execute_action(1, ServerAction::Pause { freeze_monotonic_clock: false });
+    simulation.run_until(simulation.now_us + 300_000);
+    simulation.execute_action(1, ServerAction::Resume);
+    simulation.run_for_s(13);
+    let members =
+        simulation.servers[2].threads[0].node.get_rooms().flat_map(|(_, room)| room.get_replica().get_members());
+    assert_eq!(
+        members.filter(|member| member.id.node_id.server_id == ServerId(1)).count(),
+        0,
+        "rooms have not moved 25 s after the loss of their link"
+    );
+}
