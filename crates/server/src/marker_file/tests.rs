@@ -1,10 +1,16 @@
+use std::convert::Infallible;
 use std::os::unix::fs::PermissionsExt;
+use std::sync::Arc;
 
+use framelog_fs::MemoryFileSystem;
 use framelog_marker::LogId;
+use framelog_net::Notifier;
 use framelog_protocol::BootId;
+use framelog_wal::SharedWal;
 use tempfile::TempDir;
 
 use super::*;
+use crate::wal_writer::create_wal_channel;
 
 const VERIFIED: DiskProof = DiskProof { verified_boot_count: 2, is_outdated: false };
 const OUTDATED: DiskProof = DiskProof { verified_boot_count: 1, is_outdated: true };
@@ -105,4 +111,25 @@ fn old_markers_are_deleted_unless_their_server_runs() {
 fn a_configured_directory_outside_tmpfs_is_refused() {
     let error = MarkerDirectory::open(Some("/proc/framelog".as_ref()), ServerId(1)).unwrap_err();
     assert_eq!(format!("{error:#}"), "cannot use --marker-directory /proc/framelog: it is not on a tmpfs file system");
+}
+
+#[test]
+fn no_batch_is_reported_as_durable_before_the_marker_names_it() {
+    for is_writable in [true, false] {
+        let memory = create_memory_directory();
+        let mut marker_file = start_on_log(&open_directory(&memory), &[], 0).0;
+        if !is_writable {
+            marker_file.file = File::open(&marker_file.path).unwrap();
+        }
+        let file_system = Arc::new(MemoryFileSystem::default());
+        let wal = SharedWal::open(file_system, "/wal".as_ref(), 4096, |_| Ok::<_, Infallible>(())).unwrap().0;
+        let (mut handles, writer) = create_wal_channel(std::iter::once(Arc::new(Notifier::new().unwrap())));
+        handles[0].submit_batch(0, 0, |_| Some(1));
+        let writer = std::thread::spawn(|| writer.write_batches(wal, Some(marker_file)));
+        while !writer.is_finished() && !handles[0].has_unreported_sync() {
+            std::thread::yield_now();
+        }
+        assert_eq!(handles.remove(0).has_unreported_sync(), is_writable);
+        assert_eq!(writer.join().unwrap().is_ok(), is_writable);
+    }
 }
