@@ -53,8 +53,29 @@ That is about 1% of a fast sync. A shared mapping would save the system call, an
 
 ## On real processes
 
-Measured in `restarts.rs`.
+Three servers and 50 four-player matches at 60 Hz on loopback, on four cores, with 5% of the players gone. The time runs from before the first process is started until every remaining player has six new frames.
+All matches then finished, and every player's frames were those of the replay. `restarts.rs` in `cli` has these tests.
 
-**Tests that changed.** The promise check excused a pause of up to 21 s while a player was absent, and now excuses none. Its cases `partial-restarts` and `power-losses` are new.
+| Fault | Three runs | Limit |
+|---|---|---|
+| Two killed, one back after 30 s | 81, 78, 106 ms | 1 s |
+| All killed, two back after 2 s | 114, 114, 132 ms | 1 s |
+| Power loss of all, back after 2 s | 830, 825, 823 ms | 2 s |
+
+Of the last row, 750 ms is the wait for receipts. The WALs held only seconds of play, so no figure includes a long replay.
+
+`disk_markers.rs` restores one, two and three disks, copies a directory, swaps volumes and deletes segments, while the players are offline. With a planted bug that takes every known disk for complete,
+six of its eleven tests fail, three of them because a room ran without its confirmed frames. Simulated, 2,000 seeds and 600 varied ones passed, and 110 of the first restored two or three disks.
+
+Not run: a real reboot, systemd, a container, and the deletion of the marker by a server that is really restored from a memory snapshot.
+
+## Tests that changed
+
+| Test | Change | Why |
+|---|---|---|
+| `the_api_serves_no_result_that_a_recovery_from_an_old_disk_discards` | Now `a_result_that_only_two_replicas_have_outlasts_an_old_disk` | It required that the API withholds a committed end, and that an old disk then discards it. Now the end is served, the same two disks must pause, and the result must return unchanged |
+| `the_only_log_of_a_room_has_three_copies_again_once_all_servers_are_ready` | The server with the snapshot also loses power | The snapshot stands for a disk that never got the room. Its marker would show a second damaged disk |
+
+The promise check excused a pause of up to 21 s while a player was absent, and now excuses none. Its cases `partial-restarts` and `power-losses` are new.
 The first run of `partial-restarts` broke no rule about frames or seats, but had 41 slow or refused creations: keys give 503 for about 10 s after servers restart beside a dead one.
 The guarantees [list that](api-keys-wait-after-restart.md) with a limit of 15 s, and the check now applies this limit after such a restart.
