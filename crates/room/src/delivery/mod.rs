@@ -331,7 +331,15 @@ impl Delivery {
                     {
                         Access::Refused(Refusal::Superseded)
                     }
-                    Access::Refused(Refusal::RoomEnded) if view.presence.may_lack_reports(now_us) => Access::Pending,
+                    // A seat that was never claimed has no window on any replica.
+                    Access::Refused(Refusal::RoomEnded)
+                        if view.presence.may_lack_reports(now_us)
+                            && history
+                                .get_group_state(sender.seats)
+                                .is_some_and(|state| state.session_id.is_some()) =>
+                    {
+                        Access::Pending
+                    }
                     access => access,
                 }
             });

@@ -91,3 +91,19 @@ fn player_plays_on_if_the_paths_from_one_or_two_replicas_drop_large_datagrams() 
         world.players[0].assert_plays_cleanly(600);
     }
 }
+
+#[test]
+fn isolated_replica_of_an_ended_room_refuses_a_player_who_never_joined() {
+    let mut world = World::with_room(SETTINGS.with_frame_limit(60), Vec::new());
+    world.add_player(&world.get_token(0), SessionConfig::default());
+    world.run_for_ms(10_000);
+    assert_eq!(world.players[0].session.get_state(), SessionState::Ended);
+    world.is_running = [true, false, false];
+    world.run_for_ms(1000);
+    let index = world.add_player(&world.get_token(1), SessionConfig::default());
+    world.run_for_ms(2000);
+    assert_eq!(
+        world.players[index].session.get_state(),
+        SessionState::Failed(SessionError::Refused(Refusal::RoomEnded))
+    );
+}
