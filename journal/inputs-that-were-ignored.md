@@ -14,6 +14,10 @@ disagree on what they mean.
 would have given each field two sources. A middleware refuses it instead, so a new route is covered without a change, and the test takes its routes from the OpenAPI document.
 The same weakness was in the body of a `GET`, a repeated JSON field, and a repeated or misspelled `Idempotency-Key`.
 
+**Loopback addresses.** Three hosts advertised 127.0.1.1, each received its own probe, and 0 of 20 players got a frame. A name that resolves to loopback is now refused, and
+hosts with one literal loopback address report a duplicate. A more general rule failed: "two nodes that both receive datagrams for one address are duplicates" also marked the
+rightful owner, because players still reach the real port of a server that restarts with a wrong `advertise`. Equal private addresses on several hosts, as on Docker's bridge, stay undetected.
+
 **Alerts.** At Prometheus's default intervals, seven of the 15 alerts stayed silent in at least one of three cases: a scrape 45 s before each evaluation, a
 counter that is above 0 at its first scrape, and one failed scrape in four. A wrong guess: a range of 5 minutes would fix the busy event loop. After a failed
 scrape `rate` read 0.55 for a true 0.92, which restarted the alert's 10 minutes, so that rule averages `irate`.

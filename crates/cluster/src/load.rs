@@ -66,7 +66,7 @@ pub enum ClientAddressState {
     Usable,
     /// Players reach the other replicas of its rooms, and none reaches this node.
     Unreachable,
-    /// Another node advertises the same address, and datagrams for it arrive there, or not here.
+    /// Another node advertises the same address, and datagrams for it do not arrive here, or it is loopback.
     Duplicate,
 }
 

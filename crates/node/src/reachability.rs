@@ -25,8 +25,8 @@ pub(crate) struct Reachability {
     probe_count: u32,
     next_probe_us: u64,
     has_duplicate: bool,
-    /// The other node receives datagrams for the address too, so it is local to each machine, or shared.
-    has_proven_duplicate: bool,
+    /// Each host receives its own probe then, which proves nothing.
+    has_loopback_duplicate: bool,
     /// A datagram for the advertised address has arrived here at some time.
     is_address_proven: bool,
     /// These three cover the current cycle.
@@ -49,7 +49,7 @@ impl Reachability {
             probe_count: 0,
             next_probe_us: 0,
             has_duplicate: false,
-            has_proven_duplicate: false,
+            has_loopback_duplicate: false,
             is_address_proven: false,
             has_heard_client: false,
             playing_player_count: 0,
@@ -107,9 +107,9 @@ impl Reachability {
         self.probe_count *= u32::from(has_duplicate);
     }
 
-    /// Sets whether a node that advertises the same address, and stays, has received a datagram for it.
-    pub fn set_proven_duplicate(&mut self, has_proven_duplicate: bool) {
-        self.has_proven_duplicate = has_proven_duplicate;
+    /// Sets whether the address is loopback, and a node on another host advertises it too.
+    pub fn set_loopback_duplicate(&mut self, has_loopback_duplicate: bool) {
+        self.has_loopback_duplicate = has_loopback_duplicate;
     }
 
     /// Returns a datagram to send to the advertised address. Of two nodes that advertise it, one gets its own back.
@@ -129,7 +129,7 @@ impl Reachability {
     }
 
     pub fn get_state(&self) -> ClientAddressState {
-        if self.probe_count > 1 && !self.is_address_proven || self.has_proven_duplicate {
+        if self.probe_count > 1 && !self.is_address_proven || self.has_loopback_duplicate {
             ClientAddressState::Duplicate
         } else if self.silent_cycle_count >= SILENT_CYCLE_LIMIT || self.partial_until_us.is_some() {
             ClientAddressState::Unreachable

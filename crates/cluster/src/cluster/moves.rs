@@ -136,17 +136,6 @@ impl Cluster {
             && self.state.completeness.get_unconfirmed_nodes().has_departed(view, node_id)
     }
 
-    /// Returns whether a peer that stays advertises the local client address, and has received a datagram for it.
-    pub fn has_peer_proven_local_address(&self) -> bool {
-        let (state, view) = (&self.state, self.state.membership.get_view());
-        state.copysets.peers.values().any(|peer| {
-            peer.member.client_address.get_primary() == state.local.client_address.get_primary()
-                && peer.is_reporting(state.now_us)
-                && !peer.load.is_address_unproven
-                && !view.is_departed(peer.member.id)
-        })
-    }
-
     /// Iterates over the nodes that gossip reports as alive or draining, the local one included.
     pub fn iter_running_members(&self) -> impl Iterator<Item = &Member> + Clone {
         let entries = self.state.membership.get_view().get_entries().iter();

@@ -1,5 +1,7 @@
 //! Gathers the evidence on this node's client address, and reports what follows from it.
 
+use std::net::IpAddr;
+
 use framelog_cluster::ClientAddressState;
 use framelog_replica_manager::{PLAYER_SILENCE_TIMEOUT_US, RepairMessage};
 
@@ -35,15 +37,18 @@ impl Node {
 
     pub(super) fn check_for_duplicate_address(&mut self) {
         let local = self.context.get_local();
-        let mut others = self.cluster.iter_running_members().filter(|member| member.id.node_id != local.id.node_id);
-        self.reachability.set_duplicate(
-            others.any(|member| member.client_address.get_primary() == local.client_address.get_primary()),
+        let address = local.client_address.get_primary();
+        let others = self.cluster.iter_running_members().filter(|member| member.id.node_id != local.id.node_id);
+        let mut duplicates = others.filter(|member| member.client_address.get_primary() == address);
+        self.reachability.set_duplicate(duplicates.clone().next().is_some());
+        let is_on_other_host = |ip: IpAddr| !ip.is_loopback() && ip != local.peer_address.ip();
+        self.reachability.set_loopback_duplicate(
+            address.ip().is_loopback() && duplicates.any(|member| is_on_other_host(member.peer_address.ip())),
         );
     }
 
     pub(super) fn update_client_address_state(&mut self) {
         let (now_us, address) = (self.context.now_us, self.context.get_local().client_address.get_primary());
-        self.reachability.set_proven_duplicate(self.cluster.has_peer_proven_local_address());
         if let Some(probe) = self.reachability.poll_probe(now_us) {
             self.context.client_datagrams.push(address, probe);
         }
