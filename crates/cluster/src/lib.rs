@@ -58,7 +58,6 @@ pub use feed_cursor::FeedCursor;
 pub use host::{Host, LocalRoom, MAX_MESSAGE_BYTES, PlacementHost};
 pub use load::{ClientAddressState, MeasuredLoad, NodeLoad, NodeReport, ReplicaPriority, get_room_cost};
 pub use lost_rooms::{LossVerdict, StuckReplica};
-pub use operation::{RedundancyReport, RedundancyStatus};
 pub use outcome::OutcomeTally;
 pub use placement::{MIN_BALANCED_UTILIZATION, MoveRequest, ZONE_WAIT_US};
 pub use verdict::{ChecksumAgreement, ChecksumVerdict, StoredChecksums};

@@ -84,7 +84,6 @@ pub(crate) struct State {
     pub unstarted_locations: Vec<RoomId>,
     /// The rest of the current pass over the directory's stalled rooms.
     unlocated_stalled_rooms: StalledRooms,
-    pub redundancy_reports: Vec<crate::RedundancyReport>,
     pub archived_room_ids: Vec<RoomId>,
     pub room_locations: VecDeque<(RoomId, crate::RoomLocation)>,
     pub api_responses: VecDeque<(u64, ApiResponse)>,
@@ -138,7 +137,6 @@ impl State {
             locating_rooms: BTreeSet::new(),
             unstarted_locations: Vec::new(),
             unlocated_stalled_rooms: StalledRooms::new(),
-            redundancy_reports: Vec::new(),
             archived_room_ids: Vec::new(),
             room_locations: VecDeque::new(),
             api_responses: VecDeque::new(),
@@ -347,7 +345,6 @@ impl State {
                     context.send_reply(caller, reply.clone());
                 }
             }
-            Outcome::RedundancyChecked(report) => self.redundancy_reports.push(report),
             Outcome::Lost { room_id, location, replay } => {
                 self.record_loss(context, room_id, replay);
                 self.locating_rooms.remove(&room_id);

@@ -30,9 +30,4 @@ pub enum Action {
     DiscardReplica(RoomId),
     /// Ask the directory for the room.
     LocateRoom(RoomId),
-    /// See [`framelog_cluster::Cluster::start_redundancy_check`].
-    StartRedundancyCheck {
-        member: Member,
-        last_room_id: Option<RoomId>,
-    },
 }

@@ -69,9 +69,7 @@ impl ReplicaManager {
             RepairMessage::ReadinessReply { probe, blocker } => {
                 return Vec::from_iter(self.readiness.handle_reply(check, sender, probe, blocker));
             }
-            RepairMessage::ReadinessConfirmation { is_complete } => {
-                self.readiness.add_confirmation(sender.id, is_complete)
-            }
+            RepairMessage::ReadinessConfirmation => self.readiness.add_confirmation(sender.id),
         }
         Vec::new()
     }
@@ -151,7 +149,7 @@ impl ReplicaManager {
     }
 
     pub fn advance_readiness(&mut self, view: NodeView, cluster: &mut Cluster) -> Vec<Action> {
-        let mut actions = self.readiness.verify_partial_confirmations(cluster);
+        let mut actions = Vec::new();
         let check = CopyCheck { view, cluster, redundancy: &self.redundancy };
         self.readiness.advance(check, &mut actions);
         actions.extend(readiness::answer_requests(&mut self.readiness_requests, check));

@@ -34,17 +34,17 @@ impl ReservationRequest {
         let (room_id, cost, priority_code) = (RoomId(reader.read_u64()?), reader.read_u32()?, reader.read_u8()?);
         let follower = Member::decode(reader)?;
         let priority = match priority_code {
-            _ if !reader.is_empty() && reader.read_bool()? => ReplicaPriority::MissingZone,
             0 => ReplicaPriority::Rebalancing,
             1 => ReplicaPriority::Repair,
             2 => ReplicaPriority::LeaderPreference,
+            3 => ReplicaPriority::MissingZone,
             _ => return Err(DecodeError::Invalid("replica priority")),
         };
         Ok(Self { room_id, cost, priority, follower })
     }
 }
 
-/// From a node that has started, and knows of `running_node_count` nodes. `c8de75d` has only that field.
+/// From a node that has started, and knows of `running_node_count` nodes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ReadinessRequest {
     pub running_node_count: u32,
@@ -90,11 +90,8 @@ pub enum RepairMessage {
         probe: ReadinessProbe,
         blocker: Option<ReadinessBlocker>,
     },
-    /// Nothing that the sender holds lacks the copy that the recipient's node had.
-    ReadinessConfirmation {
-        /// Nor does any room lack another copy or the recipient's zone. `c8de75d` does not have this field.
-        is_complete: bool,
-    },
+    /// Nothing that the sender holds lacks a copy or the recipient's zone.
+    ReadinessConfirmation,
     /// The sender leads this room, which has two other copies that count, and is moving no replica of the recipient.
     DrainConfirmation {
         room_id: RoomId,
@@ -133,13 +130,12 @@ impl RepairMessage {
                 writer.write_u64(request.room_id.0);
                 writer.write_u32(request.cost);
                 writer.write_u8(match request.priority {
-                    ReplicaPriority::Rebalancing | ReplicaPriority::Creation | ReplicaPriority::MissingZone => 0,
+                    ReplicaPriority::Rebalancing | ReplicaPriority::Creation => 0,
                     ReplicaPriority::Repair => 1,
                     ReplicaPriority::LeaderPreference => 2,
+                    ReplicaPriority::MissingZone => 3,
                 });
                 request.follower.encode(writer);
-                // `c8de75d` ignores this field, and takes the request for a rebalancing.
-                writer.write_bool(request.priority == ReplicaPriority::MissingZone);
             }
             Self::ReservationReply { room_id, is_granted } => {
                 writer.write_u8(RESERVATION_REPLY);
@@ -150,6 +146,7 @@ impl RepairMessage {
                 writer.write_u8(READINESS_REQUEST);
                 writer.write_u32(running_node_count);
                 writer.write_u32(spare_cost);
+                writer.write_bool(probe.is_some());
                 probe.inspect(|probe| probe.encode(writer));
             }
             Self::ReadinessReply { probe, blocker } => {
@@ -157,10 +154,7 @@ impl RepairMessage {
                 probe.encode(writer);
                 ReadinessBlocker::encode_optional(blocker, writer);
             }
-            Self::ReadinessConfirmation { is_complete } => {
-                writer.write_u8(READINESS_CONFIRMATION);
-                writer.write_bool(is_complete);
-            }
+            Self::ReadinessConfirmation => writer.write_u8(READINESS_CONFIRMATION),
             Self::DrainConfirmation { room_id } => {
                 writer.write_u8(DRAIN_CONFIRMATION);
                 writer.write_u64(room_id.0);
@@ -196,16 +190,14 @@ impl RepairMessage {
             }
             READINESS_REQUEST => Self::ReadinessRequest(ReadinessRequest {
                 running_node_count: reader.read_u32()?,
-                spare_cost: if reader.is_empty() { 0 } else { reader.read_u32()? },
-                probe: if reader.is_empty() { None } else { Some(ReadinessProbe::decode(reader)?) },
+                spare_cost: reader.read_u32()?,
+                probe: if reader.read_bool()? { Some(ReadinessProbe::decode(reader)?) } else { None },
             }),
             READINESS_REPLY => Self::ReadinessReply {
                 probe: ReadinessProbe::decode(reader)?,
                 blocker: ReadinessBlocker::decode_optional(reader)?,
             },
-            READINESS_CONFIRMATION => {
-                Self::ReadinessConfirmation { is_complete: !reader.is_empty() && reader.read_bool()? }
-            }
+            READINESS_CONFIRMATION => Self::ReadinessConfirmation,
             DRAIN_CONFIRMATION => Self::DrainConfirmation { room_id: RoomId(reader.read_u64()?) },
             DRAIN_POSTPONEMENT => Self::DrainPostponement,
             PREFIX_FAILURE => Self::PrefixFailure { room_id: RoomId(reader.read_u64()?) },

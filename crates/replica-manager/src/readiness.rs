@@ -4,7 +4,6 @@
 //! before it stops the next server never leaves a room or a replay with one copy. See journal/copies-that-count.md.
 
 mod error;
-mod partial_confirmations;
 mod request_queue;
 mod rooms;
 
@@ -13,7 +12,6 @@ use framelog_protocol::{Member, MemberId};
 use rustc_hash::FxHashSet;
 
 pub use self::error::{ReadinessBlocker, ReadinessError};
-use self::partial_confirmations::PartialConfirmations;
 pub(crate) use self::request_queue::ReadinessRequestQueue;
 pub(crate) use self::rooms::CopyCheck;
 use crate::message::{ReadinessProbe, ReadinessRequest};
@@ -38,7 +36,6 @@ pub(crate) struct Readiness {
     /// failure of another server does not take this one out of a load balancer.
     wal_sequence: Option<u64>,
     confirmed_ids: FxHashSet<MemberId>,
-    partial_confirmations: PartialConfirmations,
     /// The nodes that have been listed as running since `confirmed_ids` was cleared. A confirmation may count on their copies.
     running_ids: FxHashSet<MemberId>,
     /// How often `confirmed_ids` has been cleared.
@@ -57,15 +54,12 @@ impl Readiness {
         self.wal_sequence.is_some()
     }
 
-    pub fn add_confirmation(&mut self, member_id: MemberId, is_complete: bool) {
+    pub fn add_confirmation(&mut self, member_id: MemberId) {
         if self.is_confirmed() {
             return;
         }
         self.pacer.record_confirmation(member_id);
-        match is_complete {
-            true => _ = self.confirmed_ids.insert(member_id),
-            false => self.partial_confirmations.add_sender(member_id),
-        }
+        self.confirmed_ids.insert(member_id);
     }
 
     pub fn check(&self, view: NodeView, cluster: &Cluster) -> Result<(), ReadinessError> {
@@ -91,7 +85,6 @@ impl Readiness {
         let members = cluster.iter_running_members();
         if self.running_ids.is_empty() {
             self.confirmed_ids.clear();
-            self.partial_confirmations.clear();
             self.generation += 1;
         }
         self.running_ids.extend(members.clone().map(|member| member.id));
@@ -101,14 +94,13 @@ impl Readiness {
             return;
         }
         let is_unconfirmed = |member: &&Member| member.id != local_id && !self.confirmed_ids.contains(&member.id);
-        let mut unconfirmed = Vec::from_iter(members.filter(is_unconfirmed).copied());
+        let unconfirmed = Vec::from_iter(members.filter(is_unconfirmed).copied());
         let refusal = self.refusal.filter(|(id, _)| unconfirmed.iter().any(|member| member.id == *id));
         self.error = match (refusal, unconfirmed.first()) {
             (Some((member_id, blocker)), _) => Some(ReadinessError::Blocked(member_id.node_id, blocker)),
             (None, Some(member)) => Some(ReadinessError::NoConfirmation(member.id.node_id)),
             (None, None) => check.find_local_error(),
         };
-        unconfirmed.retain(|member| !self.partial_confirmations.has_sender(member.id));
         if self.error.is_none() {
             *self = Readiness { wal_sequence: Some(view.wal.get_newest_sequence()), ..Readiness::default() };
         } else if !unconfirmed.is_empty() {
@@ -167,7 +159,7 @@ impl Readiness {
         } else if let Some(blocker) = blocker {
             self.refusal = Some((probe.target_id, blocker));
         } else if probe.generation == self.generation {
-            self.add_confirmation(probe.target_id, true);
+            self.add_confirmation(probe.target_id);
         }
         None
     }
@@ -203,7 +195,7 @@ pub(crate) fn answer_requests(queue: &mut ReadinessRequestQueue, check: CopyChec
         let origin_id = request.probe.map_or(sender.id, |probe| probe.origin_id);
         let message = match (request.probe, check.find_blocker(origin_id, request)) {
             (Some(probe), blocker) => RepairMessage::ReadinessReply { probe, blocker },
-            (None, None) => RepairMessage::ReadinessConfirmation { is_complete: true },
+            (None, None) => RepairMessage::ReadinessConfirmation,
             (None, Some(blocker)) => {
                 tracing::debug!(node = %origin_id.node_id, %blocker, "a node is not ready yet");
                 continue;

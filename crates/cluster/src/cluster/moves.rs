@@ -2,11 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use framelog_protocol::{LeaderPreference, Member, NodeId, RoomId, Zone};
+use framelog_protocol::{LeaderPreference, Member, NodeId, Zone};
 
 use super::Cluster;
-use crate::operation::RedundancyCheck;
-use crate::{Host, MoveRequest, NodeLoad, NodeReport, NodeState, PlacementHost, RedundancyReport};
+use crate::{MoveRequest, NodeLoad, NodeReport, NodeState, PlacementHost};
 
 impl Cluster {
     /// Chooses a member to take over the replica of `leaving`: a new run of the same node, or else a lightly loaded
@@ -73,22 +72,6 @@ impl Cluster {
     /// Returns the cost of the largest room that has capacity to move here because it lacks this zone.
     pub fn get_spare_cost(&self) -> u32 {
         NodeLoad { room_capacity: self.state.config.room_capacity, ..self.state.local_rooms.load }.get_spare_cost()
-    }
-
-    /// Starts to check the next live rooms of `member` after `last_room_id`. [`Self::poll_redundancy_report`] has the result.
-    pub fn start_redundancy_check(
-        &mut self,
-        now_us: u64,
-        host: &mut dyn Host,
-        member: Member,
-        last_room_id: Option<RoomId>,
-    ) {
-        let check = RedundancyCheck::new(member, last_room_id, self.get_spare_cost());
-        self.run_action(now_us, host, |state, context| state.start_operation(context, check));
-    }
-
-    pub fn poll_redundancy_report(&mut self) -> Option<RedundancyReport> {
-        self.state.redundancy_reports.pop()
     }
 
     /// Returns whether this node would put two replicas of a new room in one zone, until it soon has a copyset in `zone`.

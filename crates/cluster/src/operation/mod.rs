@@ -5,7 +5,6 @@ mod control;
 mod coordination;
 mod creation;
 mod query;
-mod redundancy_check;
 mod result_page;
 mod room_page;
 mod scan;
@@ -17,8 +16,6 @@ pub(crate) use coordination::Coordination;
 pub(crate) use creation::{CreationRequest, validate_creation};
 use framelog_protocol::{Member, RoomId};
 pub(crate) use query::{QueryKind, RoomQuery};
-pub(crate) use redundancy_check::RedundancyCheck;
-pub use redundancy_check::{RedundancyReport, RedundancyStatus};
 pub(crate) use result_page::ResultPageBuilder;
 pub(crate) use room_page::RoomPageBuilder;
 pub(crate) use scan::Scan;
@@ -49,7 +46,6 @@ pub(crate) enum Outcome {
     Coordinated { idempotency_hash: u128, result: Result<KeyBinding, UnavailableReason> },
     Located { room_id: RoomId, location: Option<crate::RoomLocation>, has_replay: bool, is_archived: bool },
     Lost { room_id: RoomId, location: crate::RoomLocation, replay: Option<PartialReplay> },
-    RedundancyChecked(RedundancyReport),
 }
 
 pub(crate) trait Operation: Send {

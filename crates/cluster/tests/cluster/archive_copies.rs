@@ -1,4 +1,4 @@
-use framelog_cluster::{ApiError, ApiRequest, ApiResponse, RedundancyStatus};
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
 use framelog_fs::read_file;
 use framelog_protocol::RoomId;
 
@@ -163,21 +163,4 @@ fn a_changed_retention_gives_the_replay_within_the_shorter_one_and_404_once_no_s
             assert_eq!(download_replay(&mut network, index, old_room_id), expected, "disk_mask = {disk_mask}");
         }
     }
-}
-
-/// A starting node runs this check in place of a confirmation that a node of `c8de75d` gives too early.
-#[test]
-#[should_panic(expected = "the check passes a node whose replays lack a copy")]
-fn known_issue_a_node_finds_the_replays_of_another_that_lack_a_copy() {
-    let mut network = Network::new(3).with_servers(3);
-    let room_ids = create_replays(&mut network, 4);
-    network.stop_node(2);
-    network.add_server(2, 1);
-    network.run_for_ms(8000);
-    let member = network.nodes[0].member;
-    network.call_node(3, |cluster, now_us, host| cluster.start_redundancy_check(now_us, host, member, None));
-    network.run_for_ms(100);
-    let report = network.call_node(3, |cluster, _, _| cluster.poll_redundancy_report()).unwrap();
-    assert_eq!(network.get_metrics()[0].under_replicated_replay_count, room_ids.len());
-    assert_ne!(report.status, RedundancyStatus::Complete, "the check passes a node whose replays lack a copy");
 }

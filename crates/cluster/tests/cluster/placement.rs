@@ -1,6 +1,6 @@
 use std::collections::BTreeSet;
 
-use framelog_cluster::{ApiError, ApiRequest, CpuLoad, MoveRequest, RedundancyStatus, UnavailableReason};
+use framelog_cluster::{ApiError, ApiRequest, CpuLoad, MoveRequest, UnavailableReason};
 use framelog_protocol::{Member, RoomId};
 
 use crate::harness::{Network, SETTINGS, build_create_request, get_node_index, unwrap_creation};
@@ -153,39 +153,6 @@ fn creation_continues_through_a_zone_loss_and_uses_the_zone_after_its_return() {
         let room_id = network.create_room(0, None).unwrap().room_id;
         assert_eq!(count_zones(&network.world.rooms[&room_id].members), 3);
     }
-}
-
-/// Has node `index` check the rooms of node 0, up to the first that does not pass.
-fn check_redundancy(network: &mut Network, index: usize) -> RedundancyStatus {
-    let (member, mut last_room_id) = (network.nodes[0].member, None);
-    for _ in 0..10 {
-        network.call_node(index, |cluster, now_us, host| {
-            cluster.start_redundancy_check(now_us, host, member, last_room_id)
-        });
-        network.run_for_ms(100);
-        let report = network.call_node(index, |cluster, _, _| cluster.poll_redundancy_report()).unwrap();
-        if report.status != RedundancyStatus::Incomplete {
-            return report.status;
-        }
-        last_room_id = report.last_room_id;
-    }
-    RedundancyStatus::Incomplete
-}
-
-#[test]
-fn a_node_finds_the_rooms_of_another_that_lack_its_zone_or_a_copy() {
-    let mut network = Network::new(9).with_servers(6);
-    assert_eq!(network.create_rooms(0, 400, 1000), 400);
-    assert_eq!(check_redundancy(&mut network, 2), RedundancyStatus::Complete);
-    let members = [0, 1, 3].map(|index| network.nodes[index].member);
-    let mut rooms = network.world.rooms.iter_mut().filter(|(_, room)| room.members[0] == members[0]);
-    let (&room_id, room) = rooms.next_back().unwrap();
-    room.members = members;
-    assert_eq!(check_redundancy(&mut network, 2), RedundancyStatus::MissingZone(room_id));
-    assert_eq!(check_redundancy(&mut network, 4), RedundancyStatus::Complete);
-    network.stop_node(5);
-    network.run_for_ms(8000);
-    assert!(matches!(check_redundancy(&mut network, 4), RedundancyStatus::MissingCopy(_)));
 }
 
 #[test]

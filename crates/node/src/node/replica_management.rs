@@ -101,10 +101,6 @@ impl Node {
                 self.abandon_replica(index, room_id);
             }
             Action::LocateRoom(room_id) => self.cluster.locate_room(room_id),
-            Action::StartRedundancyCheck { member, last_room_id } => {
-                let (cluster, mut host) = self.split_cluster();
-                cluster.start_redundancy_check(now_us, &mut host, member, last_room_id);
-            }
         }
     }
 }
