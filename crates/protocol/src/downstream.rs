@@ -19,15 +19,14 @@ const HAS_CHECKSUM_ACKNOWLEDGEMENT: u32 = 1 << 6;
 const HAS_UPSTREAM_LOSS: u32 = 1 << 7;
 const HAS_REPLICAS: u32 = 1 << 8;
 const HAS_PATH_CHALLENGE: u32 = 1 << 9;
+/// Only servers of earlier releases set it. Its field is skipped.
 const HAS_WITNESS_REQUEST: u32 = 1 << 10;
 const HAS_REFUSAL: u32 = 1 << 11;
 const HAS_UNAVAILABLE_TIME: u32 = 1 << 12;
 const HAS_EPOCH: u32 = 1 << 13;
 const IS_THROTTLED: u32 = 1 << 14;
 const HAS_RECEIPT: u32 = 1 << 15;
-const HAS_TAKEOVER_SEQUENCE: u32 = 1 << 16;
-const IS_CHECKING_HISTORY: u32 = 1 << 17;
-const HAS_PROMISE_AGE: u32 = 1 << 18;
+// Bits 16 to 18 must stay clear, because shipped clients act on them.
 const HAS_TRANSFER: u32 = 1 << 20;
 
 const ROOM_TIME_UNIT_US: i64 = 32;
@@ -149,7 +148,7 @@ pub struct Downstream<'a> {
     /// This session's claim is committed, or it is a spectator.
     pub is_seated: bool,
     /// The recovery epoch. A client ignores the entries and the role of a replica whose epoch is lower than the
-    /// highest that it has seen. It still answers that replica's witness request and path challenge.
+    /// highest that it has seen. It still answers that replica's path challenge.
     pub epoch: u64,
     /// Of two replicas that claim to lead in one epoch, the one with the higher term is right.
     pub term: u32,
@@ -165,23 +164,12 @@ pub struct Downstream<'a> {
     pub replicas: Option<ReplicaList>,
     /// The client's address is not validated; echo this in `Upstream::path_response`.
     pub path_challenge: Option<u32>,
-    /// A recovery into this epoch needs the client's testimony. The client first counts the epoch as seen, and then
-    /// puts a `Witness` with it into the messages to this replica, for as long as the request is repeated.
-    pub witness_request: Option<u64>,
-    /// For how long the promises to the recovery of `witness_request` have ruled out every leader. A witness reports
-    /// whether its lease held that long ago. It is not sent together with `entries`.
-    pub promise_age_ms: u32,
-    /// All three servers are back, and wait a bounded time for the players' reports. The client's pause timeout waits too.
-    pub is_checking_history: bool,
     pub refusal: Option<Refusal>,
     /// For how many whole seconds the replica has had no leader. It is not sent together with `entries`.
     pub unavailable_s: u32,
     pub entries: Option<EntrySpan<'a>>,
     /// The tag of the [`Receipt`](crate::Receipt) for the prefix that ends with `entries`.
     pub receipt_tag: Option<u32>,
-    /// The low 16 bits of an upstream sequence that this leader received before it took over. It has since committed an
-    /// entry of its own, and `entries` ends with such a one.
-    pub takeover_sequence: Option<u16>,
     /// An encoded [`Transfer`](crate::Transfer). If there is one, the other fields have no meaning.
     pub transfer: &'a [u8],
 }
@@ -200,13 +188,9 @@ impl<'a> Downstream<'a> {
     #[inline]
     pub fn encode(&self, writer: &mut impl Writer) {
         let has_unavailable_time = self.unavailable_s > 0 && self.entries.is_none();
-        let has_promise_age = self.promise_age_ms > 0 && self.entries.is_none();
         let flags = [
             (self.role == ReplicaRole::Leader, IS_LEADER),
             (self.role == ReplicaRole::Follower, HAS_LIVE_LEADER),
-            (self.takeover_sequence.is_some(), HAS_TAKEOVER_SEQUENCE),
-            (self.is_checking_history, IS_CHECKING_HISTORY),
-            (has_promise_age, HAS_PROMISE_AGE),
             (self.is_seated, IS_SEATED),
             (self.timing.is_some(), HAS_TIMING),
             (self.entries.is_some(), HAS_ENTRIES),
@@ -214,7 +198,6 @@ impl<'a> Downstream<'a> {
             (self.epoch != 0, HAS_EPOCH),
             (self.replicas.is_some(), HAS_REPLICAS),
             (self.path_challenge.is_some(), HAS_PATH_CHALLENGE),
-            (self.witness_request.is_some(), HAS_WITNESS_REQUEST),
             (self.refusal.is_some(), HAS_REFUSAL),
             (has_unavailable_time, HAS_UNAVAILABLE_TIME),
             (self.upstream_loss_mask != 0, HAS_UPSTREAM_LOSS),
@@ -247,9 +230,6 @@ impl<'a> Downstream<'a> {
         if let Some(path_challenge) = self.path_challenge {
             writer.write_u32(path_challenge);
         }
-        if let Some(nonce) = self.witness_request {
-            writer.write_u64(nonce);
-        }
         if let Some(refusal) = self.refusal {
             writer.write_u8(refusal as u8);
         }
@@ -267,12 +247,6 @@ impl<'a> Downstream<'a> {
         }
         if let Some(tag) = self.receipt_tag {
             writer.write_u32(tag);
-        }
-        if let Some(sequence) = self.takeover_sequence {
-            writer.write_u16(sequence);
-        }
-        if has_promise_age {
-            writer.write_varint(self.promise_age_ms);
         }
     }
 
@@ -295,7 +269,6 @@ impl<'a> Downstream<'a> {
                 (false, true) => ReplicaRole::Follower,
                 (false, false) => ReplicaRole::Leaderless,
             },
-            is_checking_history: has_flag(IS_CHECKING_HISTORY),
             is_seated: has_flag(IS_SEATED),
             epoch: reader.read_if(has_flag(HAS_EPOCH), Reader::read_varint)?.unwrap_or(0),
             term: reader.read_varint()?,
@@ -307,8 +280,10 @@ impl<'a> Downstream<'a> {
                 Ok(ReplicaList { version: reader.read_u8()?, addresses: AddressList::decode(reader)? })
             })?,
             path_challenge: reader.read_if(has_flag(HAS_PATH_CHALLENGE), Reader::read_u32)?,
-            witness_request: reader.read_if(has_flag(HAS_WITNESS_REQUEST), Reader::read_u64)?,
-            refusal: reader.read_if(has_flag(HAS_REFUSAL), Refusal::decode)?,
+            refusal: {
+                reader.read_if(has_flag(HAS_WITNESS_REQUEST), Reader::read_u64)?;
+                reader.read_if(has_flag(HAS_REFUSAL), Refusal::decode)?
+            },
             unavailable_s: match has_flag(HAS_UNAVAILABLE_TIME) && !has_flag(HAS_ENTRIES) {
                 true => reader.read_varint()?,
                 false => 0,
@@ -323,10 +298,6 @@ impl<'a> Downstream<'a> {
             })?,
             transfer: reader.read_if(has_flag(HAS_TRANSFER), Reader::read_prefixed)?.unwrap_or_default(),
             receipt_tag: reader.read_if(has_flag(HAS_RECEIPT), Reader::read_u32)?,
-            takeover_sequence: reader.read_if(has_flag(HAS_TAKEOVER_SEQUENCE), Reader::read_u16)?,
-            promise_age_ms: reader
-                .read_if(has_flag(HAS_PROMISE_AGE) && !has_flag(HAS_ENTRIES), Reader::read_varint)?
-                .unwrap_or(0),
         })
     }
 }

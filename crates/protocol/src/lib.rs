@@ -73,5 +73,5 @@ pub use replay::{REPLAY_VERSION, Replay};
 pub use settings::*;
 pub use snapshot::{ChunkRequest, MAX_SNAPSHOT_STATE_BYTES, SnapshotDigest, SnapshotDownload, SnapshotKey, Transfer};
 pub use token::{ClientKey, TOKEN_VERSION, Token};
-pub use upstream::{ChecksumBatch, LeaseStatus, LinkState, Upstream, Witness};
+pub use upstream::{ChecksumBatch, LinkState, Upstream, Witness};
 pub use welcome_cookie::WelcomeCookie;

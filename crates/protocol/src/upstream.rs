@@ -22,6 +22,7 @@ const IS_LEAVING: u32 = 1 << 8;
 const HAS_WITNESS: u32 = 1 << 9;
 const HAS_FINISHED: u32 = 1 << 10;
 const HAS_FINAL_CHECKSUMS: u32 = 1 << 11;
+/// Only clients of earlier releases set it. Its field is skipped.
 const HAS_EPOCH: u32 = 1 << 12;
 const WANTS_RELAY: u32 = 1 << 13;
 const HAS_GAPS: u32 = 1 << 14;
@@ -33,8 +34,7 @@ const AWAITS_SNAPSHOT: u32 = 1 << 22;
 const IS_TRANSFER: u32 = 1 << 23;
 const HAS_RECEIPT_EPOCH: u32 = 1 << 24;
 const HAS_RECEIPT: u32 = 1 << 25;
-/// `lease_status` takes two bits.
-const LEASE_STATUS_SHIFT: u32 = 26;
+// Shipped clients also set bits 26 and 27.
 const STEADY_FLAGS: u32 = WANTS_ENTRIES | IS_PLAYING | HAS_INPUTS;
 const LINK_STATE_FLAGS: u32 = WANTS_DUPLICATES | (MAX_LOSS_RUN_LENGTH as u32) << LOSS_RUN_LENGTH_SHIFT;
 
@@ -71,7 +71,7 @@ impl ChecksumBatch<'_> {
     }
 }
 
-/// A client's report of its history, in answer to `Downstream::witness_request`, or while its stream is interrupted.
+/// A client's report of its history, while its stream is interrupted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Witness {
     /// The epoch that the request named, which is unique to one recovery attempt, or 0 without a request.
@@ -80,20 +80,6 @@ pub struct Witness {
     pub length: u32,
     /// The chain hash of the first `length` entries.
     pub hash: u64,
-}
-
-/// Whether a witness rules out that a leader has served entries without any player's acknowledgement.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum LeaseStatus {
-    /// The client keeps no lease.
-    #[default]
-    Unknown,
-    /// The session has been out of contact for too long.
-    Expired,
-    /// The session has not received its claim, and started less than one lease ago.
-    Initial,
-    /// The session has received its claim, and started or was caught up less than one lease ago.
-    Current,
 }
 
 /// A message from a client. Bytes after it are padding: a replica sends an unvalidated address no more bytes than
@@ -121,8 +107,6 @@ pub struct Upstream<'a> {
     pub gaps: Option<GapReport<'a>>,
     /// The longest recent run of lost downstream datagrams, at most [`MAX_LOSS_RUN_LENGTH`].
     pub loss_run_length: u8,
-    /// The highest `Downstream::epoch` or `Downstream::witness_request` seen.
-    pub epoch: u64,
     /// `ReplicaList::version` of the list that this replica last sent on this connection, or zero.
     pub replica_list_version: u8,
     /// How long after its due time a frame can close without freezing this client, in units of 2 ms.
@@ -134,8 +118,6 @@ pub struct Upstream<'a> {
     pub receipt_tag: Option<u32>,
     /// The epoch of that receipt, or 0 without one.
     pub receipt_epoch: u64,
-    /// It is sent only with `witness`.
-    pub lease_status: LeaseStatus,
     /// Checksums not yet acknowledged. They are best sent a few frames at a time, and again to a new leader.
     pub checksums: Option<ChecksumBatch<'a>>,
     /// The receiver is to use the [`LinkState`] of an earlier message. Only a steady message is encoded so.
@@ -210,7 +192,6 @@ impl<'a> Upstream<'a> {
             (self.inputs.is_some(), HAS_INPUTS),
             (self.checksums.is_some(), HAS_CHECKSUMS),
             (self.checksums.is_some_and(|batch| batch.is_final), HAS_FINAL_CHECKSUMS),
-            (self.epoch != 0, HAS_EPOCH),
             (self.path_response.is_some(), HAS_PATH_RESPONSE),
             (self.wants_relay, WANTS_RELAY),
             (self.wants_duplicates, WANTS_DUPLICATES),
@@ -218,7 +199,6 @@ impl<'a> Upstream<'a> {
             (self.is_leaving, IS_LEAVING),
             (self.has_finished, HAS_FINISHED),
             (self.witness.is_some(), HAS_WITNESS),
-            (self.witness.is_some(), (self.lease_status as u32) << LEASE_STATUS_SHIFT),
             (self.receipt_tag.is_some(), HAS_RECEIPT),
             (self.receipt_epoch != 0, HAS_RECEIPT_EPOCH),
             (self.gaps.is_some(), HAS_GAPS),
@@ -237,9 +217,6 @@ impl<'a> Upstream<'a> {
         writer.write_varint(flags);
         writer.write_varint(self.acknowledged_length);
         writer.write_bytes(&[self.replica_list_version, self.wait_tolerance_2ms]);
-        if self.epoch != 0 {
-            writer.write_varint(self.epoch);
-        }
         if let Some(path_response) = self.path_response {
             writer.write_u32(path_response);
         }
@@ -293,20 +270,16 @@ impl<'a> Upstream<'a> {
             wants_relay: has_flag(WANTS_RELAY),
             wants_duplicates: has_flag(WANTS_DUPLICATES),
             has_narrow_downlink: has_flag(HAS_NARROW_DOWNLINK),
-            lease_status: match has_flag(HAS_WITNESS).then_some(flags >> LEASE_STATUS_SHIFT & 3) {
-                Some(1) => LeaseStatus::Expired,
-                Some(2) => LeaseStatus::Initial,
-                Some(3) => LeaseStatus::Current,
-                _ => LeaseStatus::Unknown,
-            },
             is_leaving: has_flag(IS_LEAVING),
             has_finished: has_flag(HAS_FINISHED),
             acknowledged_length,
             loss_run_length: (flags >> LOSS_RUN_LENGTH_SHIFT) as u8 & MAX_LOSS_RUN_LENGTH,
             replica_list_version: reader.read_u8()?,
             wait_tolerance_2ms: reader.read_u8()?,
-            epoch: reader.read_if(has_flag(HAS_EPOCH), Reader::read_varint)?.unwrap_or(0),
-            path_response: reader.read_if(has_flag(HAS_PATH_RESPONSE), Reader::read_u32)?,
+            path_response: {
+                reader.read_if(has_flag(HAS_EPOCH), Reader::read_varint::<u64>)?;
+                reader.read_if(has_flag(HAS_PATH_RESPONSE), Reader::read_u32)?
+            },
             witness: reader.read_if(has_flag(HAS_WITNESS), |reader| {
                 Ok(Witness { nonce: reader.read_u64()?, length: reader.read_varint()?, hash: reader.read_u64()? })
             })?,

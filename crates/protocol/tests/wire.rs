@@ -117,7 +117,6 @@ fn the_largest_upstream_header_is_within_its_limit() {
     let upstream = Upstream {
         wants_relay: true,
         acknowledged_length: u32::MAX,
-        epoch: u64::MAX,
         path_response: Some(1),
         witness: Some(Witness { nonce: 2, length: u32::MAX, hash: 3 }),
         receipt_tag: Some(6),
@@ -151,9 +150,7 @@ fn a_full_downstream_message_fits_one_datagram() {
             checksum_acknowledgement: Some(u32::MAX),
             replicas,
             path_challenge: Some(3),
-            witness_request: Some(4),
             receipt_tag: Some(6),
-            takeover_sequence: Some(7),
             refusal: Some(Refusal::RoomEnded),
             ..Downstream::default()
         };

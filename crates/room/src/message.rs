@@ -263,7 +263,6 @@ mod tests {
         for input_bytes in 800..1100 {
             let mut upstream = Upstream {
                 acknowledged_length: u32::MAX,
-                epoch: u64::MAX,
                 path_response: Some(1),
                 checksums: Some(checksums),
                 inputs: Some(InputRuns { first_frame: 1 << 31, bytes: &[4; 1100][..input_bytes] }),

@@ -53,7 +53,6 @@ pub(super) fn build_upstream_messages() -> Vec<Vec<u8>> {
         Upstream { is_playing: true, acknowledged_length: 8, wait_tolerance_2ms: 20, inputs, checksums, ..request },
         Upstream { wants_relay: true, replica_list_version: 3, inputs, checksums, ..request },
         Upstream {
-            epoch: 1 << 32,
             witness: Some(Witness { nonce: 1 << 32, length: 1, hash: 1 }),
             path_response: Some(1),
             ..request

@@ -83,7 +83,6 @@ fn build_downstream_messages() -> Vec<Vec<u8>> {
             checksum_acknowledgement: (index % 4 == 1).then_some(index),
             replicas: (index == 0).then(|| ReplicaList { version: 1, addresses: create_token().addresses }),
             path_challenge: (index == 9).then_some(7),
-            witness_request: (index == 30).then_some(1 << 32),
             entries: Some(EntrySpan { first_index: index, backlog_count: 0, end_hash: 0, stream: &stream }),
             ..Downstream::default()
         })
