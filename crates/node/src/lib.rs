@@ -21,6 +21,6 @@ pub use driver::{Driver, Exit, Io, NextTurn, Step};
 pub use failure::NodeFailure;
 pub use framelog_replica_manager::{DrainError, ReadinessBlocker, ReadinessError};
 pub use framelog_room::Stage;
-pub use framelog_room_store::{HistoryConfig, HistoryCounters, WalRooms, count_c8de75d_boots};
+pub use framelog_room_store::{HistoryConfig, HistoryCounters, WalRooms, count_version_3_boots};
 pub use metrics::{NodeCounters, NodeMetrics};
 pub use node::{Node, NodeConfig};

@@ -6,6 +6,7 @@ mod client_input;
 mod handshake;
 mod locations;
 mod maintenance;
+mod migration;
 mod offline;
 mod peer_input;
 mod record_ages;
@@ -27,6 +28,7 @@ use rustc_hash::FxHashMap;
 pub(crate) use self::background_rooms::is_serving_clients;
 use self::locations::RoomLocations;
 use self::maintenance::Maintenance;
+use self::migration::batch_v3::Version3Import;
 use crate::NodeMetrics;
 use crate::cluster_host::ClusterHost;
 use crate::context::Context;
@@ -63,6 +65,7 @@ pub struct Node {
     manager: ReplicaManager,
     /// The rooms in the WAL, each with its first batch, until the first call after [`Node::restore_batch`].
     restorers: FxHashMap<RoomId, (u64, Restorer)>,
+    version_3_import: Version3Import,
     locations: RoomLocations,
     reachability: Reachability,
     maintenance: Maintenance,
@@ -83,6 +86,7 @@ impl Node {
             history: HistoryStore::new(config.history),
             manager: ReplicaManager::default(),
             restorers: FxHashMap::default(),
+            version_3_import: Version3Import::default(),
             locations: RoomLocations::default(),
             maintenance: Maintenance::default(),
             expected_advance_us: u64::MAX,
@@ -92,6 +96,7 @@ impl Node {
 
     /// Reads one durable WAL batch. All of them are given in order, before any other call.
     pub fn restore_batch(&mut self, sequence: u64, bytes: &[u8]) -> Result<(), DecodeError> {
+        self.inspect_version_3_batch(bytes);
         let apply_record = if is_legacy_batch(bytes) { Restorer::apply_legacy_record } else { Restorer::apply_record };
         self.context.wal.restore_batch(sequence, bytes, |room_id, record| {
             let (_, restorer) = self.restorers.entry(room_id).or_insert_with(|| (sequence, Restorer::default()));
@@ -136,6 +141,7 @@ impl Node {
                 rooms.insert_state(context, room_id, state, base_sequence);
             }
         }
+        self.date_version_3_rooms();
         (0..self.rooms.get_index_limit()).for_each(|index| self.update_room_priority(index));
         self.rooms.scheduler.defer_queued_background_rooms();
     }

@@ -118,6 +118,11 @@ impl Restorer {
         self.base_finder.base_sequence
     }
 
+    /// Returns the length in the newest record of a commit length so far.
+    pub fn get_recorded_commit_length(&self) -> u32 {
+        self.commit_position.length
+    }
+
     /// Returns the log from before the tombstone of a removed replica, if its records are left. Its tail may not have
     /// reached the history files.
     pub fn take_removed_log(&mut self) -> Option<Log> {

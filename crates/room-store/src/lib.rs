@@ -6,11 +6,13 @@
 //! | [`HistoryStore`] | The entries that have left memory: their files, their cache and their repair |
 
 mod history;
+mod migration;
 mod wal_batches;
 mod wal_format;
 mod wal_rooms;
 
 pub use history::{HistoryConfig, HistoryCounters, HistoryHost, HistoryStore, PrefixUpdate, StepOutcome};
-pub use wal_batches::{WalBatches, count_c8de75d_boots};
+pub use migration::batch_v3::count_version_3_boots;
+pub use wal_batches::WalBatches;
 pub use wal_format::is_legacy_batch;
 pub use wal_rooms::WalRooms;

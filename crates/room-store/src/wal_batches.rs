@@ -9,10 +9,10 @@ use framelog_marker::{DiskProof, LogId, RestoredLog};
 use framelog_protocol::{BootId, DecodeError, MemberId, Reader, RoomId};
 use framelog_replication::{DeletionWatermark, MAX_DISK_BOOT_COUNT, is_entries_record};
 
-use crate::wal_format::{BatchCodec, C8DE75D_BATCH_VERSION};
+use crate::wal_format::BatchCodec;
 
 /// The record under this id lists the boots that have used the WAL.
-const BOOT_LIST_ID: RoomId = RoomId(u64::MAX);
+pub(crate) const BOOT_LIST_ID: RoomId = RoomId(u64::MAX);
 /// The record under this id holds the deletion watermark. It follows each boot list, except in a WAL that predates it.
 const DELETION_WATERMARK_ID: RoomId = RoomId(u64::MAX - 1);
 /// A disk that falls this far behind has failed.
@@ -24,17 +24,6 @@ const MIN_RETAINED_BYTES: u64 = 64 << 10;
 const SAMPLE_INTERVAL_BYTES: u64 = 16 << 10;
 /// Rooms repeat their full ids after this many batches, so that the intact part of a damaged WAL names them.
 const SHORT_ID_LIFETIME_BATCH_COUNT: u64 = 1024;
-
-/// Returns the length of the boot list in `batch`, if it has one and is of release `c8de75d`.
-pub fn count_c8de75d_boots(batch: &[u8]) -> Option<usize> {
-    let mut boot_count = None;
-    let visit_record = |room_id, record: &[u8]| {
-        boot_count = (room_id == Ok(BOOT_LIST_ID)).then_some(record.len() / size_of::<BootId>()).or(boot_count);
-        Ok(())
-    };
-    batch.first().filter(|version| **version == C8DE75D_BATCH_VERSION)?;
-    BatchCodec::default().decode_batch(batch, visit_record).ok().and(boot_count)
-}
 
 /// Returns whether the records under `id` are a room's, and not the node's own.
 pub(crate) fn is_room_id(id: RoomId) -> bool {

@@ -16,7 +16,6 @@ use rustc_hash::FxHashMap;
 const BATCH_VERSION: u8 = 5;
 /// Up to this version, a recovery by witnesses may have discarded entries that a record calls committed.
 const LAST_LEGACY_BATCH_VERSION: u8 = 4;
-pub(crate) const C8DE75D_BATCH_VERSION: u8 = 3;
 const FULL_ID_BATCH_VERSION: u8 = 1;
 
 /// Returns whether the records of `batch` need [`Restorer::apply_legacy_record`](framelog_replication::Restorer).

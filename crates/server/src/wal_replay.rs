@@ -6,7 +6,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Error, Result, bail, ensure};
 use framelog_marker::{DiskProof, RestoredLog, start_boot};
-use framelog_node::{Node, count_c8de75d_boots};
+use framelog_node::{Node, count_version_3_boots};
 use framelog_protocol::NodeId;
 use framelog_wal::{Batch, DEFAULT_SEGMENT_BYTES, OpenError, SharedWal};
 
@@ -72,7 +72,7 @@ pub(crate) fn replay_wal(
     // This fails only if the thread has ended, which reports its own error.
     let send_batches = |index: usize, batches| _ = threads[index].send(ReplayMessage::Batches(batches));
     let mut restore_batch = |Batch { thread_index, sequence, bytes }: Batch| -> Result<()> {
-        boot_counts.extend(count_c8de75d_boots(bytes).map(|boot_count| (thread_index, boot_count)));
+        boot_counts.extend(count_version_3_boots(bytes).map(|boot_count| (thread_index, boot_count)));
         let Some(batches) = messages.get_mut(usize::from(thread_index)) else {
             let node = match removed_nodes.entry(thread_index) {
                 Entry::Occupied(entry) => entry.into_mut(),

@@ -125,8 +125,7 @@ fn expired_rooms_of_a_thread_that_c8de75d_has_just_removed_without_a_drain_are_n
 }
 
 #[test]
-#[should_panic(expected = "expired rooms have records again")]
-fn known_issue_a_replica_that_has_outlived_its_result_on_c8de75d_is_not_archived_again() {
+fn a_replica_that_has_outlived_its_result_on_c8de75d_is_not_archived_again() {
     let record_count = count_records_after_upgrade("fewer-threads-without-drain", 60, true);
     assert_eq!(record_count, 0.0, "expired rooms have records again");
 }
