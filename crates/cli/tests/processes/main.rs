@@ -12,6 +12,7 @@ mod directory;
 mod disk_faults;
 mod disk_markers;
 mod drains;
+mod earlier_release;
 mod faults;
 mod fixed_ports;
 mod history;

@@ -1,0 +1,162 @@
+//! Games and servers of release 96f8036, built from the git history, with the servers of this build.
+
+use std::io::Read;
+use std::os::unix::fs::symlink;
+use std::path::PathBuf;
+use std::process::{Command, Stdio};
+use std::time::{Duration, Instant};
+
+use framelog_runner::{ChildProcess, ClusterOptions, LocalCluster};
+use framelog_scenario::RestartDisk;
+use serde_json::{Value, json};
+
+use crate::support::{PROGRAM, wait_until};
+
+const RELEASE: &str = "96f8036a";
+
+fn build_release(program: &str) -> PathBuf {
+    let output = Command::new("../../lab/build-release").args([RELEASE, program]).output().unwrap();
+    assert!(
+        output.status.success(),
+        "cannot build {program} of {RELEASE}: {}",
+        String::from_utf8_lossy(&output.stderr)
+    );
+    String::from_utf8(output.stdout).unwrap().trim_end().into()
+}
+
+/// A room in which three games of the release play, and a fourth watches with a delay.
+struct ReleaseMatch {
+    room_id: String,
+    games: Vec<ChildProcess>,
+}
+
+impl ReleaseMatch {
+    fn start(cluster: &LocalCluster, idempotency_key: &str) -> Self {
+        let game_path = build_release("minimal_game");
+        let room = Self::create_room(cluster, idempotency_key);
+        let room_id = room["room_id"].as_str().unwrap().to_owned();
+        let spectator_token = cluster.get_api_client(0).create_spectator_token(room_id.parse().unwrap(), 1000).unwrap();
+        let tokens = room["tokens"].as_array().unwrap().iter().map(|token| token.as_str().unwrap());
+        let start_game = |token: &str| {
+            let mut command = Command::new(&game_path);
+            command.arg(token).stdout(Stdio::piped());
+            ChildProcess::spawn(command, &[]).unwrap()
+        };
+        Self { games: tokens.chain([spectator_token.as_str()]).map(start_game).collect(), room_id }
+    }
+
+    fn create_room(cluster: &LocalCluster, idempotency_key: &str) -> Value {
+        let request = serde_json::from_value(json!({"seat_count": 3, "tick_hz": 60, "input_bytes": 4})).unwrap();
+        json!(cluster.get_api_client(0).create_room(&request, Some(idempotency_key)).unwrap())
+    }
+
+    /// Returns the room as the first server that answers reports it.
+    fn inspect_room(&self, cluster: &LocalCluster) -> Value {
+        let mut room = None;
+        wait_until("the room answers", || {
+            let mut indices = (0..cluster.get_server_count()).filter(|index| cluster.is_running(*index));
+            room = indices.find_map(|index| cluster.get_api_client(index).inspect_room(&self.room_id).ok());
+            room.is_some()
+        });
+        json!(room)
+    }
+
+    fn play_for_one_second(&self, cluster: &LocalCluster) {
+        let get_frame_count = || self.inspect_room(cluster)["frame_count"].as_u64().unwrap();
+        let expected_count = get_frame_count() + 60;
+        wait_until("the match goes on", || get_frame_count() >= expected_count);
+    }
+
+    /// Ends the match, and asserts that every game has played to its last frame and has the same state.
+    fn finish(mut self, cluster: &LocalCluster) {
+        let index = (0..cluster.get_server_count()).find(|index| cluster.is_running(*index)).unwrap();
+        wait_until("the room ends", || cluster.get_api_client(index).end_room(&self.room_id).is_ok());
+        let mut last_lines = Vec::new();
+        for game in &mut self.games {
+            let (mut status, mut output) = (None, String::new());
+            wait_until("the game exits", || {
+                status = game.poll_exit();
+                status.is_some()
+            });
+            game.take_stdout().unwrap().read_to_string(&mut output).unwrap();
+            assert!(status.unwrap().success() && output.contains("Ended {"), "{status:?}: {output}");
+            last_lines.push(output.lines().last().unwrap().to_owned());
+        }
+        assert!(
+            last_lines.iter().all(|line| *line == last_lines[0] && line.starts_with("final scores")),
+            "{last_lines:?}"
+        );
+        let room = self.inspect_room(cluster);
+        assert_eq!(room["seats"], json!(["claimed", "claimed", "claimed"]), "{room}");
+        assert_eq!(room["result"]["checksum_agreement"], "agreed", "{room}");
+    }
+}
+
+fn start_servers(cluster: &mut LocalCluster, indices: impl IntoIterator<Item = usize>) {
+    indices.into_iter().for_each(|index| cluster.start_server(index, RestartDisk::default()).unwrap());
+}
+
+#[test]
+#[ignore = "builds a game from the git history"]
+fn a_game_of_the_release_plays_through_a_failover_and_both_kinds_of_recovery() {
+    let mut cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
+    let release_match = ReleaseMatch::start(&cluster, "match");
+    release_match.play_for_one_second(&cluster);
+
+    let leader_index = cluster.find_leader(&release_match.room_id).unwrap();
+    cluster.kill_server(leader_index);
+    release_match.play_for_one_second(&cluster);
+    start_servers(&mut cluster, [leader_index]);
+    cluster.wait_until_ready().unwrap();
+
+    // One of two killed servers returns with its marker.
+    (0..2).for_each(|index| cluster.kill_server(index));
+    std::thread::sleep(Duration::from_secs(2));
+    start_servers(&mut cluster, [0]);
+    release_match.play_for_one_second(&cluster);
+    start_servers(&mut cluster, [1]);
+    cluster.wait_until_ready().unwrap();
+
+    // All return without their markers.
+    (0..3).for_each(|index| cluster.power_off_server(index));
+    std::thread::sleep(Duration::from_secs(2));
+    start_servers(&mut cluster, 0..3);
+    release_match.play_for_one_second(&cluster);
+    release_match.finish(&cluster);
+}
+
+/// Follows the steps in the changelog.
+#[test]
+#[ignore = "builds a server from the git history"]
+fn deep_a_cluster_of_the_release_is_upgraded_while_its_matches_run() {
+    let directory = tempfile::tempdir().unwrap();
+    let program_path = directory.path().join("framelog");
+    symlink(build_release("framelog"), &program_path).unwrap();
+    let mut cluster =
+        LocalCluster::start(ClusterOptions { thread_count: 2, ..ClusterOptions::new(&program_path, 4) }).unwrap();
+    let ended_match = ReleaseMatch::start(&cluster, "ended");
+    let ended_room_id = ended_match.room_id.clone();
+    ended_match.play_for_one_second(&cluster);
+    ended_match.finish(&cluster);
+    let replay = cluster.get_api_client(0).download_replay(&ended_room_id).unwrap();
+    let matches = Vec::from_iter((0..8).map(|index| ReleaseMatch::start(&cluster, &index.to_string())));
+    matches.iter().for_each(|release_match| release_match.play_for_one_second(&cluster));
+
+    (0..4).for_each(|index| cluster.kill_server(index));
+    std::fs::remove_file(&program_path).unwrap();
+    symlink(PROGRAM, &program_path).unwrap();
+    std::thread::sleep(Duration::from_secs(25));
+    let start = Instant::now();
+    start_servers(&mut cluster, 0..4);
+    matches.iter().for_each(|release_match| _ = release_match.inspect_room(&cluster));
+    println!("all rooms have a leader after {} ms", start.elapsed().as_millis());
+    cluster.wait_until_ready().unwrap();
+
+    assert_eq!(cluster.get_api_client(3).download_replay(&ended_room_id).unwrap(), replay);
+    assert_eq!(ReleaseMatch::create_room(&cluster, "ended")["room_id"], ended_room_id);
+    for (index, release_match) in matches.into_iter().enumerate() {
+        assert_eq!(ReleaseMatch::create_room(&cluster, &index.to_string())["room_id"], release_match.room_id);
+        release_match.play_for_one_second(&cluster);
+        release_match.finish(&cluster);
+    }
+}
