@@ -32,3 +32,5 @@
 | The client sends nothing from 21 s of silence until the allowance has passed | It cannot tell its outage from a pause, in which the window stops, so it could lose a seat that it still has |
 | No allowance for a datagram from the previous address | It covers only a connection that stayed open. Every replica would have to drop those datagrams, and one with a stale window would drop timely ones |
 | The gateway passes on when it accepted the connection | It would close the case, except behind a proxy. The gateway only forwards sealed datagrams, so it needs a new format |
+
+**Since fixed** by [a header from the gateway](dating-contacts.md).

@@ -29,3 +29,5 @@ with a failed server anywhere each starting node would read every result of the 
 `known_issue_a_node_finds_the_replays_of_another_that_lack_a_copy` shows the gap.
 
 **Test.** `a_node_finds_the_rooms_of_another_that_lack_its_zone_or_a_copy` has the check. Only the script has a peer of `c8de75d`.
+
+What concerns older servers or clients [no longer exists](one-version-for-each-wire.md).

@@ -11,4 +11,4 @@ The log shows each frame with the seat's input as a contact. The window is longe
 | Close the whole longer queue at once | Not built. The roommate would miss seconds of inputs |
 | Expire by the leader's own latest contact | Not built. Followers report no contact while the log shows the player, so it would refuse a timely return. The leader would have to ask both, and a successor could not |
 
-**Open.** `known_issue_inputs_that_were_queued_in_a_pause_do_not_extend_the_window`.
+**Since fixed** by [logging the silence](dating-contacts.md).

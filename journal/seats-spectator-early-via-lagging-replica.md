@@ -12,3 +12,5 @@
 
 **Open.** If all three servers restart before that replica has heard of the burst, it has no limit at all: `known_issue_burst_keeps_its_delay_if_all_nodes_restart_before_a_follower_has_heard_of_it`.
 The tester also saw a burst come early once when all three were killed within 50 ms of it, probably before the notes were synced.
+
+**Superseded** by [frame times in the log](frame-times-in-the-log.md).

@@ -19,3 +19,5 @@ An answer to a challenge from before a stall does not count, because only one of
 | The older session wins beside `c8de75d` | True. That release's client states no age, and the older session wins if either has such hellos: `known_issue_older_session_with_legacy_hellos_does_not_supersede_a_newer_one` and `known_issue_newer_session_with_legacy_hellos_keeps_its_seat`. Its leader logs every claim, by reading; a test would need its binary. No upgraded server can change either |
 | Two newest sessions were superseded in a run with recoveries | Not reproduced in 400 random cases of three sessions, round trips of up to 400 ms, outages, and stops or restarts of two or three servers. The tester's checker also reports a newest session that was silent, which the guarantees exclude |
 | A seat outlasted a window of 3 s by 1.4 s | Not reproduced in 1,000 random cases with one or two faults at 1 to 60 Hz. Without the pauses, in which the window stops, none was over by 1 s. Three at 1 and 2 Hz seemed to be, by up to 1.3 s, because their pause was too short to show between the frames |
+
+What concerns older servers or clients [no longer exists](one-version-for-each-wire.md).

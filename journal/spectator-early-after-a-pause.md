@@ -20,3 +20,5 @@ The reports are repeated once a second in a room with a delayed spectator. A dep
 **Cost.** One message to each follower after a stall, and up to eight a second with a delayed spectator.
 
 **Limit.** A replica keeps eight late frames, [also across a restart](spectator-early-after-a-restart.md).
+
+**Superseded** by [frame times in the log](frame-times-in-the-log.md).

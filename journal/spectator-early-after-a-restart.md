@@ -26,3 +26,5 @@ In 1,000 such runs a frame was over 150 ms early in 37 before, and now in one, b
 **Tests.** `late_frames_keep_their_delay_across_a_restart_of_all_nodes`, the two `late_frames_keep_their_delay_at_a_follower_` tests and `false_late_frame_of_a_returning_leader_does_not_replace_a_true_one` each fail without their part.
 
 **Cost.** 16 more notes in a replica's state record, in those rooms only, and a few such records after a stall. The record's format is unchanged. The restart's duration adds to the delay of those frames. After the last frame, a restart can stall a spectator for up to 1 s if there was a burst within its delay.
+
+**Superseded** by [frame times in the log](frame-times-in-the-log.md).

@@ -16,3 +16,5 @@
 **Tests.** `forged_acknowledgements_release_no_late_frames` fails without the fix, and without the verification. `follower_that_has_lagged_does_not_stall_a_spectator_that_moves_to_it` fails without the receipts.
 
 **Cost.** For delayed spectators only, 4 bytes in each datagram and about 25 in each acknowledgement. A spectator of `c8de75d` has no receipts. If it moves to a follower within 1.3 s of that follower's catch-up, it stalls for the rest of that time.
+
+**Superseded** by [frame times in the log](frame-times-in-the-log.md).

@@ -10,3 +10,5 @@
 
 **Test.** `known_issue_spectator_that_got_a_burst_early_without_receipts_does_not_stall_at_another_replica` stalls for 2.0 s. It has no server of that release: a restart of all servers causes the early burst,
 and the spectator's messages lose their receipts. With the receipts it passes.
+
+What concerns older servers or clients [no longer exists](one-version-for-each-wire.md).
