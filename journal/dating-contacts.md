@@ -48,7 +48,8 @@ A 120 Hz room was reported to have seated an app after 24 s of frames. It had be
 
 60 generated scenarios of that shape on 96f8036 gave 110 such reports. I expected a stale contact report from the old disk. But the reports did not depend on that disk's age, and were commonest with two players.
 Counting each seat's absent frames in the records settled it: the longest absence before any return was 20.55 s. The rooms had been paused in the recovery's wait of 21 s for absent players. The checker sees a pause only through a connected player,
-and counted the rest as play. That wait no longer exists.
+and counted the rest as play. That wait no longer exists, and 12 of those scenarios, which had 32 reports, now have none.
+Five of the 12 miss the gate `resume_max_ms`, by up to the length of a suspension. That metric also needs a connected player, but they were not examined.
 
 The original run's record was not kept, so this is a reproduction of its symptom, not a diagnosis of that run.
 

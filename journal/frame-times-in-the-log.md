@@ -35,6 +35,7 @@ Simulated, `mixed-networks`, one run each, together with the [silence entries](d
 | Failures in 1,500 seeds | 0 | 1 |
 
 The failing seed, 500523, has a stall of 342 ms at 10 Hz while half of the clients are cut off from a server. No annotation was logged within half a second of it.
+The instructions that the two checks add to each frame were not measured.
 
 ## Limits
 
