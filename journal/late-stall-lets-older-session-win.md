@@ -10,6 +10,6 @@ The next handshake restores its start, and discards the comparisons that used th
 
 **Rejected.** Only comparing the unshifted starts. The holder's answer would still prove nothing against the shifted start, and the claim would be accepted.
 
-**Test.** `stall_of_the_servers_does_not_make_the_older_session_newer` in `crates/client/tests/sessions/reconnect/session_order.rs`. Without the fix, 6 of its 30 timings fail. With it, the tester's script shows 0 of 240 rooms.
+**Test.** `stall_of_the_servers_does_not_make_the_older_session_newer` in `crates/node/tests/rooms/reconnect/session_order.rs`. Without the fix, 6 of its 30 timings fail. With it, the tester's script shows 0 of 240 rooms.
 
 **Cost.** Such a claimant repeats a handshake. Its wait keeps the limits of 2 s for a silent holder and 10 s in all.

@@ -32,5 +32,8 @@ The simulator does not charge for room visits yet. That is one override of `run_
 | `the_tail_of_a_removed_replica_moves_from_the_wal_to_its_files_on_a_low_disk`, `the_wal_keeps_the_tail_of_a_removed_replica_while_its_write_fails` | Both now request the WAL's release, for the same 15 s | The first failed when the room happened to be written again one batch before the sample: 26 further bytes cause no rewrite. By the same chance the second could pass without testing anything |
 | `a_drain_of_all_servers_at_one_instant_fails_on_each`, `servers_with_live_rooms_exit_once_all_drain_and_not_while_one_is_silent` | They expect the same errors, and read them from the processes' exits | They asked a node that the real server would have ended |
 
+The session tests' world and player are now in `lab/testkit`, and the ten modules that test the server's rules are in `crates/node/tests/rooms`, with their
+assertions unchanged.
+
 **Still separate.** The simulated disk ignores the interval between syncs, and the simulator writes no drain record. The three small virtual networks of the session tests, the fuzz
 cluster and the benchmark remain.

@@ -43,7 +43,7 @@ A lower bound of an age holds on any replica, as a delayed hello does, and so do
 **A late answer.** A tester of seats dropped the newer session's first welcomes for 2 s, and the older one then won in 3 of 6 rooms. The late answer proved nothing, yet counted as the comparison, so the holder was never challenged.
 Such an answer now counts only after four challenges (`holder_whose_first_welcomes_were_lost_keeps_its_seat_against_an_older_session` failed before). A session that is older by less than a round trip thus waits about 3 s, and [the hellos then decide](slow-loop-lets-older-session-win.md).
 
-**Tests.** `crates/client/tests/sessions/reconnect/session_order.rs`, in which the cases with starts 300 ms apart and with a rolling restart failed before, and `crates/room/src/presence/sessions/tests.rs`.
+**Tests.** `crates/node/tests/rooms/reconnect/session_order.rs`, in which the cases with starts 300 ms apart and with a rolling restart failed before, and `crates/room/src/presence/sessions/tests.rs`.
 
 **Cost.** 128 bytes for each handshake of a player. A contested holder repeats one handshake, and a relaunch that seems older waits 2 s. A launch that died before its claim counts toward the 100 claims.
 The wire version is unchanged, and games need the new client.

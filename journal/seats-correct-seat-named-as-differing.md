@@ -20,7 +20,7 @@ result into `agreed`. The player of a backfilled seat breaks ties.
 - A full vote after a backfill. A new leader cannot tell from the log whether the seat differed before or after it, and the stored
   state of a history has no field for that.
 
-**Tests.** In `crates/client/tests/sessions/checksums.rs`, all failing before the fix: `outage_of_a_correct_seat_does_not_tie_the_other_correct_seat`
+**Tests.** In `crates/node/tests/rooms/checksums.rs`, all failing before the fix: `outage_of_a_correct_seat_does_not_tie_the_other_correct_seat`
 (1 and 8 s, with and without a failover), `short_difference_during_an_outage_is_found`, `new_player_of_a_differing_seat_decides_a_tie` and
 `tie_is_reported_once_the_seat_that_could_decide_it_has_left`.
 

@@ -1,8 +1,7 @@
 //! How many datagrams a player exchanges with its leader, and what that costs.
 
 use framelog_client::{RoomSettings, SessionConfig};
-
-use crate::world::{SETTINGS, World};
+use framelog_testkit::{SETTINGS, World};
 
 fn measure_match(prediction_window_frames: u32, change_probabilities: [f64; 2]) -> World {
     measure_room(SETTINGS, prediction_window_frames, change_probabilities)

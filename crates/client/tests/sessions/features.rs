@@ -5,15 +5,7 @@ use framelog_client::{
     Event, InputError, JoinError, ReplaySession, RequestSource, SeatSet, Session, SessionConfig, SessionState,
 };
 use framelog_cluster::{ApiRequest, ApiResponse};
-
-use crate::world::{SETTINGS, World};
-
-pub fn add_spectator(world: &mut World, delay_ms: u32) -> usize {
-    match world.call_api(ApiRequest::CreateSpectatorToken { room_id: world.get_room().room_id, delay_ms }) {
-        ApiResponse::SpectatorToken(token) => world.add_player(&token, SessionConfig::default()),
-        response => panic!("no spectator token: {response:?}"),
-    }
-}
+use framelog_testkit::{SETTINGS, World};
 
 #[test]
 fn match_reports_its_events_in_order() {
@@ -92,7 +84,7 @@ fn spectators_watch_from_frame_zero_with_their_delay_through_any_server_death() 
     for stopped_node in 0..3 {
         let mut world = World::with_players(SETTINGS.with_frame_limit(900), SessionConfig::default());
         world.run_for_ms(5000);
-        let (live, delayed) = (add_spectator(&mut world, 0), add_spectator(&mut world, 2000));
+        let (live, delayed) = (world.add_spectator(0), world.add_spectator(2000));
         world.run_for_ms(1000);
         world.is_running[stopped_node] = false;
         world.run_for_ms(3000);

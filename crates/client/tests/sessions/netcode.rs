@@ -1,9 +1,7 @@
 //! Time sync, the adaptive deadline and traffic volume.
 
 use framelog_client::{RoomSettings, SessionConfig, SessionError, SessionState};
-
-use crate::player::Execution;
-use crate::world::{SETTINGS, World};
+use framelog_testkit::{Execution, SETTINGS, World};
 
 #[test]
 fn each_player_pays_only_for_its_own_round_trip() {

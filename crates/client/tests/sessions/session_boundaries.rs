@@ -5,10 +5,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use framelog_client::{Event, Feature, SessionConfig, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse};
 use framelog_protocol::Phase;
-
-use crate::player::Execution;
-use crate::player::Player;
-use crate::world::{SETTINGS, World};
+use framelog_testkit::{Execution, Player, SETTINGS, World};
 
 #[test]
 fn no_request_precedes_the_metadata() {

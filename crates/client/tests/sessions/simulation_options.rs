@@ -1,9 +1,7 @@
 //! Custom predictions, sparse saving and the catch-up budget. `Player` compares the states with an offline replay.
 
 use framelog_client::{ActionError, Event, Feature, Phase, SeatSet, SessionConfig};
-
-use crate::player::{Execution, Player};
-use crate::world::{SETTINGS, World};
+use framelog_testkit::{Execution, Player, SETTINGS, World};
 
 #[test]
 fn sparse_saves_give_the_same_states_checksums_and_checkpoints() {

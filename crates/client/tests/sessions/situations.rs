@@ -5,9 +5,7 @@ mod pacing;
 mod presses;
 
 use framelog_client::{Event, MAX_DATAGRAM_BYTES, SeatSet, SessionConfig, SessionState};
-
-use crate::player::{Execution, Player};
-use crate::world::{SETTINGS, World};
+use framelog_testkit::{Execution, Player, SETTINGS, World};
 
 #[test]
 fn misprediction_confirmed_while_the_window_is_full_rolls_back() {

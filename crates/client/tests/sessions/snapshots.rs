@@ -5,9 +5,7 @@ use framelog_client::{
     SessionConfig, SessionState,
 };
 use framelog_cluster::{ApiRequest, ApiResponse};
-
-use crate::player::{Execution, Player};
-use crate::world::World;
+use framelog_testkit::{Execution, Player, World};
 
 const STATE_BYTES: usize = 64 << 10;
 

@@ -1,9 +1,7 @@
 //! Only the link's bandwidth may keep a player behind its room.
 
 use framelog_client::{RoomSettings, SessionConfig, SessionState};
-
-use crate::player::Execution;
-use crate::world::World;
+use framelog_testkit::{Execution, World};
 
 fn start_large_match(tick_hz: u32) -> World {
     let mut world = World::with_players(RoomSettings::new(8, tick_hz, 32), SessionConfig::default());

@@ -1,10 +1,9 @@
 //! An input delay that changes during a match. `--nocapture` prints the measurements.
 
 use framelog_client::SessionConfig;
+use framelog_testkit::{Execution, SETTINGS, World};
 
 use super::pacing::start_slow_device_match;
-use crate::player::Execution;
-use crate::world::{SETTINGS, World};
 
 #[test]
 fn changing_the_delay_misses_no_input_and_does_not_stall() {

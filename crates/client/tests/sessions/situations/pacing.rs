@@ -1,10 +1,7 @@
 //! Even steps at any render rate, and devices that simulate slowly. `--nocapture` prints the measurements.
 
 use framelog_client::SessionConfig;
-
-use crate::features::add_spectator;
-use crate::player::Player;
-use crate::world::{SETTINGS, World};
+use framelog_testkit::{Player, SETTINGS, World};
 
 /// Returns the share of steps that are uneven, in percent: those with another number of new frames than the render rate
 /// implies, or, above the tick rate, after another number of rendered frames.
@@ -22,7 +19,7 @@ fn players_and_spectators_step_evenly_at_every_phase_of_the_tick() {
     let mut worst_percent = 0f64;
     for (frames_per_s, jitter_us) in [(10, 2000), (20, 2000), (30, 2000), (60, 2000), (60, 3500), (120, 1500)] {
         let mut world = World::with_players(SETTINGS.with_seat_count(8), SessionConfig::default());
-        (0..2).for_each(|_| _ = add_spectator(&mut world, 0));
+        (0..2).for_each(|_| _ = world.add_spectator(0));
         for (index, player) in world.players.iter_mut().enumerate() {
             // The uplink's delay shifts the ticks against the rendered frames.
             player.set_rtt_ms(20 + 4 * index as u64);
@@ -46,7 +43,7 @@ fn players_and_spectators_step_evenly_at_every_phase_of_the_tick() {
 #[test]
 fn spectator_buffer_settles_at_the_size_that_its_link_needs() {
     let mut world = World::start_match();
-    let index = add_spectator(&mut world, 0);
+    let index = world.add_spectator(0);
     world.players[index].render_interval_us = Some(16_667);
     for spike_index in 0..25 {
         if spike_index == 5 {

@@ -1,9 +1,7 @@
 //! Each press is in exactly one confirmed frame. `--nocapture` prints the measurements.
 
 use framelog_client::{SeatSet, SessionConfig};
-
-use crate::player::{Execution, PRESS_BIT};
-use crate::world::{SETTINGS, World};
+use framelog_testkit::{Execution, PRESS_BIT, SETTINGS, World};
 
 const PRESS_MASK: [u8; 8] = [PRESS_BIT, 0, 0, 0, 0, 0, 0, 0];
 

@@ -5,9 +5,7 @@ use std::path::PathBuf;
 use framelog_client::{SessionConfig, SessionError, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse};
 use framelog_fs::{FileSystem, MemoryFileSystem, read_file};
-
-use crate::features::add_spectator;
-use crate::world::{SETTINGS, World};
+use framelog_testkit::{SETTINGS, World};
 
 const EIO: i32 = 5;
 
@@ -100,7 +98,7 @@ fn clients_that_need_a_lost_prefix_time_out_while_the_match_goes_on() {
     for file_system in &world.file_systems {
         file_system.remove_file(&find_entries_path(file_system).unwrap()).unwrap();
     }
-    let indices = [add_spectator(&mut world, 0), world.add_player(&world.get_token(0), SessionConfig::default())];
+    let indices = [world.add_spectator(0), world.add_player(&world.get_token(0), SessionConfig::default())];
     (0..SessionConfig::default().pause_timeout_ms / 4 + 1000).for_each(|_| world.run_step(4000));
     for index in indices {
         let state = world.players[index].session.get_state();

@@ -6,9 +6,7 @@ use framelog_client::{
 };
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, RoomInfo, RoomState};
 use framelog_protocol::{ControlError, Hello, HelloReply, Outcome, SessionId, SlotKind, Token};
-
-use crate::player::{Execution, Player};
-use crate::world::{SETTINGS, World};
+use framelog_testkit::{Execution, Player, SETTINGS, World};
 
 /// From before a player's message arrives until after its entry has been delivered.
 const FAILURE_DELAYS_MS: [u64; 7] = [0, 12, 16, 20, 24, 28, 45];

@@ -9,9 +9,8 @@ use framelog_fs::MemoryFileSystem;
 use framelog_marker::{HostMemory, LogId};
 use framelog_node::{HistoryConfig, Node, NodeConfig};
 use framelog_protocol::{BootId, GatewayHeader, KeyRing, Member, MemberId, NodeId, PacketKind, ServerId, Zone};
-use framelog_testkit::{InstantDriver, StepConditions, StepOutput};
 
-use crate::player::Player;
+use crate::{InstantDriver, Player, StepConditions, StepOutput};
 
 const STEP_US: u64 = 250;
 const PEER_DELAY_US: u64 = 500;
@@ -229,6 +228,13 @@ impl World {
     pub fn add_player(&mut self, token: &str, config: SessionConfig) -> usize {
         self.players.push(Player::new(self.players.len(), token, config, None, self.now_us));
         self.players.len() - 1
+    }
+
+    pub fn add_spectator(&mut self, delay_ms: u32) -> usize {
+        match self.call_api(ApiRequest::CreateSpectatorToken { room_id: self.get_room().room_id, delay_ms }) {
+            ApiResponse::SpectatorToken(token) => self.add_player(&token, SessionConfig::default()),
+            response => panic!("no spectator token: {response:?}"),
+        }
     }
 
     /// Returns the index of the node that the last player takes for the leader.

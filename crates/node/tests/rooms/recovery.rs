@@ -10,9 +10,7 @@ mod restarts;
 
 use framelog_client::{Event, Feature, RoomSettings, SessionConfig, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse, RoomInfo};
-
-use crate::player::Player;
-use crate::world::{Restart, SETTINGS, World};
+use framelog_testkit::{Player, Restart, SETTINGS, World};
 
 /// Each pair of different nodes, in both orders.
 const NODE_PAIRS: [(usize, usize); 6] = [(0, 1), (0, 2), (1, 0), (1, 2), (2, 0), (2, 1)];

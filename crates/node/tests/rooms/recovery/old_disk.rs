@@ -4,11 +4,10 @@
 use framelog_client::{Refusal, SessionError};
 use framelog_cluster::SeatStatus;
 use framelog_protocol::INITIAL_CHAIN_HASH;
+use framelog_testkit::Execution;
 
 use super::*;
 use crate::delayed_spectators::record_receipt_times;
-use crate::features::add_spectator;
-use crate::player::Execution;
 
 /// Exceeds the default reconnect window.
 const PAUSE_MS: u64 = 25_000;
@@ -51,7 +50,7 @@ fn start_match_without_players(settings: RoomSettings) -> Match {
 fn frames_that_only_a_spectator_and_the_api_have_survive() {
     for restart in Restart::ALL {
         let mut game = start_match_without_players(SETTINGS);
-        let spectator = add_spectator(&mut game.world, 0);
+        let spectator = game.world.add_spectator(0);
         game.world.run_for_ms(3000);
         assert!(game.world.players[spectator].get_confirmed_frame_count() > 200);
         game.assert_reported_state_survives(restart, |game| game.set_links_up(true));
@@ -199,7 +198,7 @@ fn the_last_frame_keeps_a_spectators_delay() {
     // The match ends before the old disk is restored, or after the room has resumed.
     for frame_limit in [420, 900] {
         let mut game = Match::new(SETTINGS.with_seat_count(1).with_frame_limit(frame_limit));
-        add_spectator(&mut game.world, DELAY_MS as u32);
+        game.world.add_spectator(DELAY_MS as u32);
         let mut times_us = Default::default();
         game.world.run_for_ms(1500);
         game.stop_lagging_node();

@@ -2,16 +2,14 @@
 
 use framelog_client::{Event, Feature, RoomSettings, SeatSet, SessionConfig};
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
-
-use crate::features::add_spectator;
-use crate::world::{SETTINGS, World};
+use framelog_testkit::{SETTINGS, World};
 
 const MAX_GAP_US: u64 = 300_000;
 
 /// Returns a match whose last client is a spectator that has begun to watch.
 fn start_match(settings: RoomSettings, delay_ms: u32) -> World {
     let mut world = World::with_players(settings.with_features([Feature::Commands].into()), SessionConfig::default());
-    add_spectator(&mut world, delay_ms);
+    world.add_spectator(delay_ms);
     world.run_for_ms(u64::from(delay_ms) + 1500);
     world.measure_for_ms(0);
     world
@@ -52,7 +50,7 @@ fn run_for_s(world: &mut World, duration_s: u64) {
 /// Returns a match that has just ended, with a spectator that never reaches node 0.
 fn end_match_with_spectator(delay_ms: u32) -> World {
     let mut world = World::with_players(SETTINGS.with_tick_hz(10).with_frame_limit(100), SessionConfig::default());
-    let index = add_spectator(&mut world, delay_ms);
+    let index = world.add_spectator(delay_ms);
     world.players[index].uplink.is_blocked[0] = true;
     run_for_s(&mut world, 12);
     world
@@ -74,7 +72,7 @@ fn replica_that_never_hears_the_spectator_outlasts_its_delay() {
 #[test]
 fn replica_that_hears_no_other_does_not_end_the_room() {
     let mut world = World::with_players(SETTINGS.with_tick_hz(10).with_frame_limit(100), SessionConfig::default());
-    let index = add_spectator(&mut world, 90_000);
+    let index = world.add_spectator(90_000);
     world.players[index].uplink.is_blocked = [true; 3];
     run_for_s(&mut world, 12);
     (world.has_peer_link[0], world.players[index].uplink.is_blocked) = (false, [true, false, false]);
@@ -169,7 +167,7 @@ fn nodes_that_start_from_a_checkpoint_keep_the_delay() {
 fn commands_of_frame_0_are_delayed() {
     let settings = SETTINGS.with_features([Feature::Commands, Feature::ReadySignal].into());
     let mut world = World::with_players(settings.with_join_timeout_ms(2000), SessionConfig::default());
-    let index = add_spectator(&mut world, 3000);
+    let index = world.add_spectator(3000);
     world.run_for_ms(500);
     world.players[0].session.send_command(0, b"pick").unwrap();
     for (duration_ms, expected_count) in [(4500, 0), (1000, 1)] {
@@ -215,7 +213,7 @@ fn late_frames_keep_their_delay_at_a_leader_that_ends_the_match_or_hands_it_over
     for has_transfer in [false, true] {
         let mut world = World::with_players(SETTINGS.with_tick_hz(10).with_frame_limit(130), SessionConfig::default());
         world.run_for_ms(300);
-        let (index, leader, mut times_us) = (add_spectator(&mut world, 8000), world.get_leader(), Default::default());
+        let (index, leader, mut times_us) = (world.add_spectator(8000), world.get_leader(), Default::default());
         world.players[index].uplink.is_blocked = [0, 1, 2].map(|node_index| node_index != leader);
         world.run_for_ms(9000);
         world.is_disk_stalled = [true; 3];
@@ -235,8 +233,7 @@ fn late_frames_keep_their_delay_at_a_leader_that_ends_the_match_or_hands_it_over
 fn follower_that_misses_the_report_of_late_frames_keeps_their_delay() {
     let mut world = World::with_players(SETTINGS.with_tick_hz(10), SessionConfig::default());
     world.run_for_ms(300);
-    let (index, follower, mut times_us) =
-        (add_spectator(&mut world, 4000), (world.get_leader() + 1) % 3, Default::default());
+    let (index, follower, mut times_us) = (world.add_spectator(4000), (world.get_leader() + 1) % 3, Default::default());
     world.players[index].uplink.is_blocked = [0, 1, 2].map(|node_index| node_index != follower);
     world.run_for_ms(6000);
     world.is_disk_stalled = [true; 3];

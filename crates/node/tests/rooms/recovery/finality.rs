@@ -1,16 +1,15 @@
 //! With one server down, spectators, new sessions, results and the API wait for no player.
 
 use framelog_client::{Refusal, SessionError};
+use framelog_testkit::Execution;
 
 use super::*;
-use crate::features::add_spectator;
-use crate::player::Execution;
 
 #[test]
 fn a_result_is_served_without_any_player() {
     for dead in 0..3 {
         let mut game = Match::new(SETTINGS);
-        let spectator = add_spectator(&mut game.world, 0);
+        let spectator = game.world.add_spectator(0);
         game.world.is_running[dead] = false;
         game.world.players[..spectator].iter_mut().for_each(|player| player.set_link_up(false));
         game.world.run_for_ms(1000);
@@ -110,7 +109,7 @@ fn a_result_survives_a_crash_of_all_servers_at_the_moment_of_its_commit() {
 #[test]
 fn players_who_receive_nothing_delay_neither_spectators_nor_the_api() {
     let mut game = Match::new(SETTINGS);
-    let spectator = add_spectator(&mut game.world, 0);
+    let spectator = game.world.add_spectator(0);
     game.world.is_running[game.lagging] = false;
     game.world.players[..spectator].iter_mut().for_each(|player| player.downlink.is_blocked = [true; 3]);
     game.world.run_for_ms(3000);
@@ -124,7 +123,7 @@ fn players_who_receive_nothing_delay_neither_spectators_nor_the_api() {
 fn a_spectator_gets_a_frame_whose_only_acknowledgement_went_to_a_dead_leader() {
     for delay_ms in 0..50 {
         let Match { mut world, leader, .. } = Match::new(SETTINGS.with_seat_count(1));
-        let spectator = add_spectator(&mut world, 0);
+        let spectator = world.add_spectator(0);
         // The followers learn of a commit a tick later, and only a nearby player has the frame before then.
         world.players[0].set_rtt_ms(2);
         world.run_for_ms(2000 + delay_ms);
@@ -144,7 +143,7 @@ fn a_spectator_gets_a_frame_whose_only_acknowledgement_went_to_a_dead_leader() {
 #[test]
 fn a_spectator_whose_delay_has_risen_still_gets_entries_in_answer_to_its_hedges() {
     let Match { mut world, lagging, follower: unreachable, .. } = Match::new(SETTINGS);
-    let spectator = add_spectator(&mut world, 0);
+    let spectator = world.add_spectator(0);
     world.players[spectator].uplink.is_blocked[unreachable] = true;
     world.run_for_ms(1000);
     world.players[spectator].downlink.delay_us += 50_000;

@@ -2,9 +2,7 @@
 
 use framelog_client::{EndReason, Event, Feature, FeatureSet, RoomSettings, SeatSet, SessionConfig};
 use framelog_cluster::{ApiRequest, ApiResponse, RoomInfo, RoomState, SeatStatus};
-
-use crate::player::Execution;
-use crate::world::{SETTINGS, World};
+use framelog_testkit::{Execution, SETTINGS, World};
 
 const SHORT_TIMEOUT_CONFIG: SessionConfig = SessionConfig {
     prediction_window_frames: 30,

@@ -1,9 +1,7 @@
 //! Rooms with a low tick rate: their reconnect window, whose margin is below the presence timeout, and their first inputs.
 
 use framelog_client::{RoomSettings, SessionConfig, SessionState};
-
-use crate::player::Execution;
-use crate::world::World;
+use framelog_testkit::{Execution, World};
 
 const SLOW_SETTINGS: RoomSettings = RoomSettings::new(2, 1, 8);
 

@@ -5,9 +5,7 @@ mod session_order;
 mod window_limits;
 
 use framelog_client::{Checkpoint, Event, JoinError, Refusal, Session, SessionConfig, SessionError, SessionState};
-
-use crate::player::{Execution, Player};
-use crate::world::{Restart, SETTINGS, World};
+use framelog_testkit::{Execution, Player, Restart, SETTINGS, World};
 
 const SEAT_EXPIRED: SessionState = SessionState::Failed(SessionError::Refused(Refusal::SeatExpired));
 

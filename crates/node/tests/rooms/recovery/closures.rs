@@ -2,9 +2,9 @@
 
 use framelog_client::{Refusal, SessionError, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse, SeatStatus};
+use framelog_testkit::{Restart, SETTINGS, World};
 
 use super::Match;
-use crate::world::{Restart, SETTINGS, World};
 
 /// Returns a running match and its nodes, the leader first.
 fn start_match(seat_count: usize) -> (World, [usize; 3]) {

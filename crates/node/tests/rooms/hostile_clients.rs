@@ -5,8 +5,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use framelog_client::{Event, SeatSet, SessionConfig, SessionError, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse};
 use framelog_protocol::{Channel, Hello, HelloReply, Phase, Refusal, RoomId, SessionId, Transfer, Upstream, Writer};
-
-use crate::world::{SETTINGS, World};
+use framelog_testkit::{SETTINGS, World};
 
 const HOSTILE_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 200)), 9);
 

@@ -3,9 +3,7 @@
 use framelog_client::{DatagramQueue, Event, Feature, Request, RequestSource, SeatSet, SessionConfig};
 use framelog_cluster::ChecksumAgreement::{self, Agreed, Disagreed, Unreported};
 use framelog_cluster::{ApiRequest, ApiResponse, RoomInfo};
-
-use crate::player::Execution;
-use crate::world::{SETTINGS, World};
+use framelog_testkit::{Execution, SETTINGS, World};
 
 const FRAME_LIMIT: u32 = 200;
 const LAST_FRAME: u32 = FRAME_LIMIT - 1;

@@ -2,8 +2,7 @@
 
 use framelog_client::SessionState;
 use framelog_cluster::{ApiRequest, ApiResponse};
-
-use crate::world::{Restart, SETTINGS, World};
+use framelog_testkit::{Restart, SETTINGS, World};
 
 const DRAIN_TIMEOUT_US: u64 = 3_000_000;
 
