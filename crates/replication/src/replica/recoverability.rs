@@ -9,7 +9,7 @@ use crate::ballot::Position;
 use crate::deletion::Deletion;
 use crate::quorum::Answer;
 use crate::status::{Activity, Status};
-use crate::{Host, Loss, LossCause};
+use crate::{Host, Loss, LossCause, ProvenPrefix};
 
 /// What the answers to a replica without a leader show about the room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -107,14 +107,19 @@ impl Replica {
             let known = self.get_recoverability().filter(|known| *known == Recoverability::Unrecoverable);
             (known.unwrap_or(Recoverability::Unknown), None)
         };
-        let position = self.log.get_last_position();
-        if loss.is_some_and(|loss| loss.cause == LossCause::MissingPrefix) && self.state.floor <= position {
-            // The receipt is only in memory. The floor rules out this log and all worse ones after a restart too.
-            self.state.floor = Position { length: position.length + 1, ..position };
+        let floor = self.get_ruled_out_floor();
+        if loss.is_some_and(|loss| loss.cause == LossCause::MissingPrefix) && self.state.floor < floor {
+            // The receipt is only in memory.
+            self.state.floor = floor;
             self.write_state(host);
         }
         let candidate = self.get_candidate();
         (candidate.recoverability, candidate.loss) = (recoverability, loss);
+    }
+
+    /// Returns the floor that rules out this log and all worse ones.
+    fn get_ruled_out_floor(&self) -> Position {
+        Position { length: self.log.get_length() + 1, ..self.log.get_last_position() }
     }
 
     /// Iterates over the nodes of the committed configurations beyond this log's end that a removal has reported.
@@ -157,17 +162,25 @@ impl Replica {
         let knows_more = |status: &Status| match status.activity {
             Activity::Leading | Activity::Following | Activity::Ended => true,
             Activity::Electable | Activity::Waiting => status.position > position,
-            // Its position is its floor.
-            Activity::Empty => status.commit_length > position.length,
+            // It has ruled out a better log, or has just been removed. The floor of a removal hides no log.
+            Activity::Empty => {
+                status.position > self.get_effective_position()
+                    && status.commit_length > 0
+                    && status.committed_nodes.as_ref().is_none_or(|nodes| nodes.position < status.position)
+            }
         };
         let has_answered = |node_id| answers().any(|answer| answer.member.id.node_id == node_id);
         if position.length == 0 || statuses().any(knows_more) || !self.iter_later_nodes().all(has_answered) {
             return None;
         }
         // A status that names the prefix is newer than that prefix. An older one may show a log that has since grown.
-        let lacks_prefix = |status: &Status| status.missing_prefix.is_some() || status.position.length == 0;
+        let is_lacked_by_all = |prefix: ProvenPrefix| {
+            let is_lacked = |missing: ProvenPrefix| missing.length >= prefix.length;
+            statuses().all(|status| status.missing_prefix.is_some_and(is_lacked) || status.position.length == 0)
+        };
+        let is_ruled_out = self.state.floor == self.get_ruled_out_floor() && self.iter_later_nodes().next().is_none();
         let quorum = self.find_quorum(host, |answer| self.is_supporter(answer));
-        let cause = if own_answer.status.missing_prefix.is_some() && statuses().all(lacks_prefix) {
+        let cause = if self.find_missing_prefix().is_some_and(is_lacked_by_all) || is_ruled_out {
             LossCause::MissingPrefix
         } else if quorum.is_some_and(|quorum| self.can_start_election(quorum) || !self.is_recovery_vetoed()) {
             return None;
@@ -175,8 +188,6 @@ impl Replica {
             // Entry 0 dates no member that joined after this log's end.
             let may_have_deleted = |status: &Status| status.position.length == 0 && status.deletion_watermark.is_some();
             if statuses().any(may_have_deleted) { LossCause::PossiblyDeleted } else { LossCause::DamagedDisks }
-        } else if statuses().any(|status| status.position > position) {
-            LossCause::MissingPrefix
         } else {
             match self.find_deletion() {
                 _ if self.find_quorum_assuming(true, host, |_| true).is_none() => LossCause::DamagedDisks,

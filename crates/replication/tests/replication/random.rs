@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use framelog_replication::{MAX_DISK_BOOT_COUNT, MAX_PAYLOAD_BYTES};
+use framelog_replication::{Loss, MAX_DISK_BOOT_COUNT, MAX_PAYLOAD_BYTES};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -38,6 +38,8 @@ struct Schedule {
     flush_random: SmallRng,
     /// The probability that a restart keeps the marker.
     marker_probability: f64,
+    /// The first verdict of any replica that the room is lost.
+    loss: Option<Loss>,
     is_traced: bool,
 }
 
@@ -166,6 +168,7 @@ impl Schedule {
                 self.simulation.world.update_node(index, |node| node.host.catch_up_budget_bytes = budget_bytes);
             }
             self.simulation.run_for(1);
+            self.loss = self.loss.or_else(|| self.simulation.world.find_loss());
         }
     }
 
@@ -206,6 +209,7 @@ fn run_seed(seed: u64, is_traced: bool) {
         snapshots: Default::default(),
         flush_random,
         marker_probability: 0.0,
+        loss: None,
         is_traced,
     };
     // Until entry 0 is committed the room does not exist, and may be lost.
@@ -225,6 +229,7 @@ fn run_seed(seed: u64, is_traced: bool) {
             schedule.heal();
             return schedule.simulation.play_frames(100);
         }
+        assert_eq!(schedule.loss, None, "a room with at most one damaged disk was reported as lost");
         schedule.check_liveness();
     }
 }
@@ -236,7 +241,7 @@ fn random_faults_never_fork_or_block_the_log() {
         Some(start.parse().ok()?..end.parse().ok()?)
     };
     let seeds: Range<u64> =
-        std::env::var("FRAMELOG_SEEDS").map_or(0..1500, |text| parse_range(text).expect("FRAMELOG_SEEDS is A..B"));
+        std::env::var("FRAMELOG_SEEDS").map_or(0..3000, |text| parse_range(text).expect("FRAMELOG_SEEDS is A..B"));
     let (next_seed, failed_seed) = (AtomicU64::new(seeds.start), AtomicU64::new(u64::MAX));
     std::thread::scope(|scope| {
         for _ in 0..std::thread::available_parallelism().map_or(1, usize::from).min(8) {
