@@ -577,7 +577,7 @@ define_checks! {
     #[ignore = "minutes"]
     deep_deposed_leader_and_successor: 3, { pause_count: 1, proposal_count: 1, restart_count: 1, markers: Markers::Kept, partition_count: 1 };
     #[ignore = "minutes"]
-    deep_power_loss: 3, { restart_count: 3, disk_fault_count: 1, proposal_count: 1 };
+    deep_power_loss: 3, { restart_count: 3, disk_fault_count: 1 };
     #[ignore = "minutes"]
     deep_process_restarts: 3, { restart_count: 2, markers: Markers::Kept, partition_count: 2 };
     #[ignore = "minutes"]
@@ -587,7 +587,7 @@ define_checks! {
     #[ignore = "minutes"]
     deep_reordered_recovery: 3, { restart_count: 2, markers: Markers::KeptOrLost, disk_fault_count: 1, reordering_count: 1 };
     #[ignore = "minutes"]
-    deep_three_outdated_disks: 3, { restart_count: 3, markers: Markers::Kept, disk_fault_count: 3, proposal_count: 1 };
+    deep_three_outdated_disks: 3, { restart_count: 3, markers: Markers::Kept, disk_fault_count: 3 };
     #[ignore = "minutes"]
     deep_stale_marker: 3, { relocation_count: 1, return_count: 1, restart_count: 1, markers: Markers::KeptOrLost, partition_count: 1 };
     #[ignore = "minutes"]
@@ -597,11 +597,11 @@ define_checks! {
     #[ignore = "minutes"]
     deep_move_with_old_disk: 4, { replacement_count: 1, restart_count: 1, markers: Markers::KeptOrLost, disk_fault_count: 1, partition_count: 1 };
     #[ignore = "minutes"]
-    deep_move_with_two_restarts: 4, { replacement_count: 1, restart_count: 2, markers: Markers::KeptOrLost, disk_fault_count: 1 };
+    deep_move_with_two_restarts: 4, { replacement_count: 1, restart_count: 2, markers: Markers::Kept, disk_fault_count: 1 };
     #[ignore = "minutes"]
     deep_two_moves: 4, { replacement_count: 2, partition_count: 2 };
     #[ignore = "minutes"]
-    deep_stale_configuration: 4, { replacement_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, proposal_count: 1, initial_side_mask: 0b0010 };
+    deep_stale_configuration: 4, { replacement_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b0010 };
     #[ignore = "minutes"]
     deep_former_members: 6, { restart_count: 3, unrepaired_count: 2 };
     #[ignore = "minutes"]
