@@ -49,6 +49,18 @@ impl Host for MemoryHost {
         &[]
     }
 
+    fn get_verified_boot_count(&self) -> usize {
+        1
+    }
+
+    fn is_disk_outdated(&self) -> bool {
+        false
+    }
+
+    fn has_heard_of_cluster(&self) -> bool {
+        true
+    }
+
     fn is_suspected(&self, _: MemberId) -> bool {
         false
     }

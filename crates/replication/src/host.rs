@@ -31,20 +31,14 @@ pub trait Host {
     /// Returns the length of the current run of verified boots, which are the newest of [`Self::get_disk_boots`] and
     /// include this one. Each boot of a run after the first found all synced writes of its predecessor, so the value is 1
     /// after an unverified or outdated start. It is constant during a boot, and at most the length of that list.
-    fn get_verified_boot_count(&self) -> usize {
-        1
-    }
+    fn get_verified_boot_count(&self) -> usize;
 
     /// Returns whether the first boot of the current run of verified boots found that the WAL lacks synced writes.
-    fn is_disk_outdated(&self) -> bool {
-        false
-    }
+    fn is_disk_outdated(&self) -> bool;
 
     /// Returns whether this boot has heard of most servers of its cluster. Until then it starts no recovery by all nodes,
     /// because three former servers could otherwise continue a room that has moved.
-    fn has_heard_of_cluster(&self) -> bool {
-        true
-    }
+    fn has_heard_of_cluster(&self) -> bool;
 
     /// Returns a time that the logical clock of `member` has reached, or 0 if none is known. That clock never runs back.
     fn get_logical_time(&self, _member: &Member) -> u64 {
