@@ -38,6 +38,7 @@ pub(crate) struct Client {
     survey: (TableVersion, Waits),
     requested_survey: (TableVersion, u64),
     requested_sweep: Option<LineageId>,
+    expiry_token: u32,
     pub is_ready: bool,
     pub is_draining: bool,
     pub is_vote_released: bool,
@@ -121,6 +122,9 @@ impl Client {
         self.next_report_us = self.next_report_us.max(self.reported_us + REPORT_INTERVAL_US);
         self.is_ready |= reply.is_ready;
         self.is_vote_released |= reply.is_vote_released;
+        if std::mem::replace(&mut self.expiry_token, reply.expiry_token) != reply.expiry_token {
+            context.outputs.push(Output::ResultsExpired);
+        }
         self.member_copy.apply_page(context, &reply.members);
         if reply.members.has_more {
             self.next_report_us = 0;

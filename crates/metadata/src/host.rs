@@ -77,6 +77,9 @@ pub enum Output {
     /// A server is starting. The host is to compare its rooms with [`crate::Metadata::iter_members`], and call
     /// [`crate::Metadata::answer_survey`]. It comes about once a second until all servers are ready.
     SurveyRequested(TableVersion),
+    /// An operator has expired results, possibly before this boot. The host is to ask for the status of its results, the
+    /// oldest first, and to delete the closed ones.
+    ResultsExpired,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -115,6 +115,8 @@ pub(crate) struct ReportReply {
     pub members: MemberPage,
     /// The sweep that the server has not finished.
     pub due_sweep: Option<LineageId>,
+    /// Changes with each `ExpireResults`, and is 0 before the first.
+    pub expiry_token: u32,
     pub has_starting_servers: bool,
     pub is_ready: bool,
     pub is_vote_released: bool,

@@ -115,6 +115,10 @@ impl Registry {
         self.header.failure_version
     }
 
+    pub fn get_min_ended_at_s(&self) -> u32 {
+        self.feed.header.min_ended_at_s
+    }
+
     pub fn get_size(&self) -> RegistrySize {
         RegistrySize {
             member_count: self.members.len(),

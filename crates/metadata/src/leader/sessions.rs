@@ -73,6 +73,7 @@ impl Sessions {
                 .then(|| view.clone()),
             members: registry.members.read_page(session.report.member_version),
             due_sweep: row.filter(|row| row.sweep_state != SweepState::Done).map(|_| registry.get_lineage_id()),
+            expiry_token: registry.get_min_ended_at_s(),
             has_starting_servers: self.has_starting_servers,
             is_ready: session.is_ready,
             is_vote_released: session.is_vote_released,

@@ -184,3 +184,17 @@ fn a_request_past_a_limit_is_refused_at_once() {
     let error = harness.run_request(0, Request::ExpectServers(vec![(get_id(9), Default::default()); 257])).unwrap_err();
     assert_eq!(error.to_string(), "ExpectServers has 257 items, and may have 256");
 }
+
+#[test]
+fn every_server_hears_once_of_expired_results_also_if_it_was_down() {
+    let mut harness = Harness::start_cluster(4, 1);
+    let room_id = harness.create_room(0, 0).unwrap();
+    harness.end_room(0, room_id);
+    harness.kill_servers([3]);
+    harness.run_for(20 * SECOND);
+    assert_eq!(harness.run_request(0, Request::ExpireResults { min_age_s: 10 }), Ok(Response::Done));
+    harness.start_servers([3]);
+    harness.run_for(10 * SECOND);
+    assert_eq!(Vec::from_iter(harness.servers.iter().map(|server| server.expiry_notice_count)), [1; 4]);
+    assert_eq!(harness.get_room(3, room_id), Ok(RoomStatus::Closed));
+}

@@ -292,6 +292,7 @@ impl Harness {
             Output::Send { destination, datagram } => return self.send_datagram(index, destination, datagram),
             Output::Write(batch) => return process.unsynced_batches.push_back(batch),
             Output::SurveyRequested(version) => return process.metadata.answer_survey(version, server.waits.clone()),
+            Output::ResultsExpired => return server.expiry_notice_count += 1,
             Output::SweepRequested(lineage_id) => {
                 let requests = server.rooms.values().cloned().map(Request::AdoptRoom);
                 let requests = requests.chain(
