@@ -194,7 +194,8 @@ impl Client {
             return;
         }
         let voter_ids = Vec::from_iter(context.get_view().configuration.iter_voters().map(|voter| voter.server_id));
-        let member_ids = context.members.iter_recent_server_ids().filter(|_| self.search_count % 3 == 2);
+        let member_ids =
+            (self.search_count % 3 == 2).then(|| context.members.iter_recent_server_ids()).into_iter().flatten();
         let target_id =
             member_ids.choose(&mut context.random).or_else(|| voter_ids.into_iter().choose(&mut context.random));
         self.next_search_us = context.draw_deadline_us(get_backoff_us(2 * TICK_US, self.search_count));

@@ -26,6 +26,8 @@ mod registry;
 mod replica;
 mod roles;
 mod storage;
+#[cfg(test)]
+mod tests;
 mod timing;
 mod transfer;
 mod voter;

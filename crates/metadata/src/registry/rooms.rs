@@ -86,12 +86,13 @@ impl Registry {
 
     pub(super) fn adopt_room(&mut self, room: &AdoptedRoom) {
         let (room_id, id_class) = (room.room_id, self.header.ids.classify_id(room.room_id));
-        let is_unknown = !self.live_rooms.contains_key(room_id)
+        let is_unknown = id_class == IdClass::Foreign
+            && !self.live_rooms.contains_key(room_id)
             && !self.lost_rooms.contains_key(room_id)
             && !self.feed.sequences.contains_key(room_id)
             && !self.closed_numbers.contains_key(get_number(room_id));
         let is_current = room.retention.is_some() || room.has_leader || self.is_sweeping();
-        if id_class == IdClass::Foreign && is_unknown && is_current {
+        if is_unknown && is_current {
             self.live_rooms.insert(room_id, None);
         }
         if let Some(retention) = room.retention {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use framelog_metadata::{MemberState, Request, RequestError, Response, RoomStatus};
 
 use crate::backend::RETENTION;
-use crate::harness::{Harness, MS, SECOND, get_id};
+use crate::harness::{Harness, MS, SECOND, get_id, list_seeds};
 use crate::server::Disk;
 
 /// Creates rooms one after the other, and returns the time of the slowest.
@@ -80,7 +80,7 @@ fn a_rolling_deploy_with_empty_disks_loses_nothing() {
             let other_index = harness.list_running()[0];
             assert!(measure_creations(&mut harness, other_index, 200 * MS) < 150 * MS);
             let new_index = if has_new_ids { harness.add_server() } else { index };
-            harness.servers[new_index].seeds = crate::harness::list_seeds([other_index]);
+            harness.servers[new_index].seeds = list_seeds([other_index]);
             harness.restart_with_disk(new_index, Disk::default());
             harness.wait_until_ready(4 * SECOND);
         }

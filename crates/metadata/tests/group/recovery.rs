@@ -3,7 +3,7 @@
 use framelog_metadata::{MemberState, Request, RequestError, Response, RoomStatus, ServerList};
 use framelog_protocol::RoomId;
 
-use crate::harness::{Harness, SECOND, get_id};
+use crate::harness::{Harness, SECOND, get_id, get_zone, list_seeds};
 use crate::server::Disk;
 
 fn list_servers(indices: impl IntoIterator<Item = usize>) -> ServerList {
@@ -211,28 +211,31 @@ fn the_empty_disks_of_all_voters_start_a_sweep_by_themselves() {
 #[test]
 fn a_server_that_missed_its_removal_sweeps_nothing_with_the_empty_disks_of_its_former_peers() {
     let mut harness = Harness::start_cluster(3, 1);
-    (0..4).for_each(|_| _ = harness.add_server());
-    // Servers 3 to 6 are members, and vote only once the first three have failed one after the other.
+    // With two zones of one server there are three voters.
+    for _ in 0..4 {
+        let index = harness.add_server();
+        harness.servers[index].config.zone = get_zone(0);
+    }
     harness.start_servers(3..7);
     harness.wait_until_ready(5 * SECOND);
-    let voters = harness.list_voters();
-    let others = Vec::from_iter((0..7).filter(|index| !voters.contains(index)));
-    harness.servers[voters[0]].side = 1;
-    for &index in &voters[1..3] {
+    assert_eq!(harness.list_voters(), [0, 1, 2]);
+    harness.run_for(2 * SECOND);
+    harness.servers[0].side = 1;
+    for index in 1..3 {
         harness.run_for(6 * SECOND);
         harness.kill_servers([index]);
     }
     harness.run_for(6 * SECOND);
-    let (room_ids, cursor) = (harness.create_rooms(others[0], 5), harness.read_feed(others[0], None).cursor);
-    for &index in &voters[1..3] {
-        (harness.servers[index].side, harness.servers[index].seeds) = (1, crate::harness::list_seeds([voters[0]]));
+    let (room_ids, cursor) = (harness.create_rooms(3, 5), harness.read_feed(3, None).cursor);
+    for index in 1..3 {
+        (harness.servers[index].side, harness.servers[index].seeds) = (1, list_seeds([0]));
         harness.restart_with_disk(index, Disk::default());
     }
     harness.run_for(20 * SECOND);
-    assert!(matches!(harness.get_room(voters[0], room_ids[0]), Err(RequestError::NoLeader { .. })));
+    assert!(matches!(harness.get_room(0, room_ids[0]), Err(RequestError::NoLeader { .. })));
     harness.servers.iter_mut().for_each(|server| server.side = 0);
     harness.wait_until_ready(8 * SECOND);
-    harness.assert_rooms_survived(voters[0], &room_ids, cursor);
+    harness.assert_rooms_survived(0, &room_ids, cursor);
 }
 
 #[test]
@@ -246,7 +249,7 @@ fn one_command_ends_the_loss_of_most_or_all_voters() {
         harness.servers[2].side = 0;
         harness.kill_servers(lost_indices.iter().copied());
         let new_index = harness.add_server();
-        harness.servers[new_index].seeds = crate::harness::list_seeds([3]);
+        harness.servers[new_index].seeds = list_seeds([3]);
         harness.start_servers([new_index]);
         let lost_ids = Vec::from_iter(lost_indices.iter().copied().map(get_id));
         let result = harness.run_call(3, |metadata| metadata.recover_group(&lost_ids[1..], false));
