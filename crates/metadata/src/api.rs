@@ -43,8 +43,8 @@ pub enum Request {
     ExpectServers(Vec<(ServerId, Zone)>),
     /// In a sweep: reports a local room or result. Answered with [`Response::Done`].
     AdoptRoom(AdoptedRoom),
-    /// Follows the answers to all other requests of the sweep `lineage_id`. Answered with [`Response::Done`].
-    FinishSweep { lineage_id: LineageId },
+    /// Follows the answers to all requests of `stage` of the sweep `lineage_id`. Answered with [`Response::Done`].
+    FinishSweep { lineage_id: LineageId, stage: SweepStage },
     /// The last request of a drain. Answered with [`Response::Done`].
     Leave,
 }
@@ -172,10 +172,19 @@ pub struct Binding {
 /// The first report of an end fixes these for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
-    /// The time since the end.
+    /// The time since the end. It counts only for a room that the registry did not know, so that an outage hides no result.
     pub age_s: u32,
     /// From the end.
     pub retention_s: u32,
+}
+
+/// Most rooms are old results, for which creations need not wait.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum SweepStage {
+    /// The expected servers, the live rooms, and the results of the last 5 minutes. Finishing it alone is optional.
+    Keys,
+    /// All of that, and the older results.
+    Results,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

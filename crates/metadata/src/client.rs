@@ -8,7 +8,7 @@ use rand::seq::IteratorRandom;
 
 use self::member_copy::MemberCopy;
 use self::request_queue::RequestQueue;
-use crate::api::{MemberState, Request, RequestError, RequestId, RequestResult, Waits};
+use crate::api::{MemberState, Request, RequestError, RequestId, RequestResult, SweepStage, Waits};
 use crate::context::Context;
 use crate::host::Output;
 use crate::identity::ForgottenDisk;
@@ -75,7 +75,8 @@ impl Client {
     ) {
         self.record_answer(sender_id);
         for (request_id, result) in results {
-            if let Some(Request::FinishSweep { lineage_id }) = self.requests.handle_result(context, request_id, result)
+            if let Some(Request::FinishSweep { lineage_id, stage: SweepStage::Results }) =
+                self.requests.handle_result(context, request_id, result)
             {
                 // A delayed report of an earlier disk can make the sweep due again.
                 self.requested_sweep.take_if(|requested_id| *requested_id == lineage_id);

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use framelog_protocol::{BootId, ServerId, Zone};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{MemberInfo, MemberState, ServerList};
+use crate::api::{MemberInfo, MemberState, ServerList, SweepStage};
 use crate::ids::{DiskId, TableId};
 
 const MAX_PAGE_ROW_COUNT: usize = 128;
@@ -14,8 +14,8 @@ const MAX_SURPLUS_LEFT_COUNT: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum SweepState {
-    /// The server may hold rooms that the registry lacks.
-    Awaited,
+    /// The server may hold rooms that the registry lacks, and this is its first unfinished stage.
+    Awaited(SweepStage),
     /// The server is to report its rooms, and nothing waits for that.
     Due,
     Done,
@@ -50,7 +50,8 @@ pub(crate) struct MemberTable {
     pub table_id: TableId,
     rows: BTreeMap<ServerId, MemberRow>,
     server_ids_by_version: BTreeMap<u64, ServerId>,
-    awaited_server_ids: BTreeSet<ServerId>,
+    /// For each stage, the servers that have not finished it.
+    awaited_server_ids: [BTreeSet<ServerId>; 2],
     left_count: usize,
 }
 
@@ -93,10 +94,13 @@ impl MemberTable {
         }
         self.server_ids_by_version.insert(row.version, server_id);
         self.left_count += usize::from(row.info.state == MemberState::Left);
-        if row.sweep_state == SweepState::Awaited {
-            self.awaited_server_ids.insert(server_id);
-        } else {
-            self.awaited_server_ids.remove(&server_id);
+        for (stage, server_ids) in [SweepStage::Keys, SweepStage::Results].into_iter().zip(&mut self.awaited_server_ids)
+        {
+            if matches!(row.sweep_state, SweepState::Awaited(first_stage) if first_stage <= stage) {
+                server_ids.insert(server_id);
+            } else {
+                server_ids.remove(&server_id);
+            }
         }
     }
 
@@ -139,25 +143,26 @@ impl MemberTable {
         }
     }
 
-    pub fn iter_awaited_members(&self) -> impl Iterator<Item = &MemberInfo> {
-        self.awaited_server_ids.iter().map(|server_id| &self.rows[server_id].info)
+    pub fn iter_awaited_members(&self, stage: SweepStage) -> impl Iterator<Item = &MemberInfo> {
+        self.awaited_server_ids[stage as usize].iter().map(|server_id| &self.rows[server_id].info)
     }
 
-    pub fn list_awaited_servers(&self) -> ServerList {
-        let first_server_ids = self.awaited_server_ids.iter().copied().take(ServerList::MAX_LENGTH).collect();
-        ServerList { server_count: self.awaited_server_ids.len(), first_server_ids }
+    pub fn list_awaited_servers(&self, stage: SweepStage) -> ServerList {
+        let server_ids = &self.awaited_server_ids[stage as usize];
+        let first_server_ids = server_ids.iter().copied().take(ServerList::MAX_LENGTH).collect();
+        ServerList { server_count: server_ids.len(), first_server_ids }
     }
 
     /// Returns whether the awaited servers are one server or one of three or more zones. Every room has a copy elsewhere.
-    pub fn awaits_one_failure_domain(&self) -> bool {
-        let Some(first) = self.iter_awaited_members().next() else { return true };
+    pub fn awaits_one_failure_domain(&self, stage: SweepStage) -> bool {
+        let Some(first) = self.iter_awaited_members(stage).next() else { return true };
         let iter_zones =
             || self.iter_rows().filter(|row| row.info.state == MemberState::Running).map(|row| row.info.zone);
         let has_three_zones = || {
             let second_zone = iter_zones().find(|zone| *zone != first.zone);
             iter_zones().any(|zone| zone != first.zone && Some(zone) != second_zone)
         };
-        self.awaited_server_ids.len() == 1
-            || self.iter_awaited_members().all(|info| info.zone == first.zone) && has_three_zones()
+        self.awaited_server_ids[stage as usize].len() == 1
+            || self.iter_awaited_members(stage).all(|info| info.zone == first.zone) && has_three_zones()
     }
 }

@@ -11,6 +11,7 @@ mod rows;
 #[cfg(test)]
 mod tests;
 
+use std::cell::Cell;
 use std::ops::Range;
 
 use framelog_protocol::{BootId, RoomId, ServerId};
@@ -22,9 +23,9 @@ use self::paged_map::PagedMap;
 use self::room_ids::RoomIds;
 pub(crate) use self::room_ids::{BLOCK_ID_COUNT, BLOCK_LIFETIME_S, get_room_id};
 pub(crate) use self::rows::Chunks;
-use crate::api::{AdoptedRoom, MemberInfo, MemberState, Request, RequestResult, Response};
+use crate::api::{AdoptedRoom, MemberInfo, MemberState, Request, RequestResult, Response, SweepStage};
 use crate::ids::{DiskId, LineageId};
-use crate::members::MemberTable;
+use crate::members::{MemberTable, TableVersion};
 
 /// The first value of the clock, which leaves 34 years for the ages of imported results.
 const FIRST_CLOCK_MS: u64 = 1000 << 30;
@@ -94,6 +95,8 @@ pub(crate) struct Registry {
     lost_rooms: PagedMap<RoomId, u32>,
     /// The numbers of the closed ids that could otherwise be registered or adopted again.
     closed_numbers: PagedMap<u64, ()>,
+    /// Whether each stage of the sweep is complete with a version of `members`, so that no request visits them.
+    sweep_verdicts: [Cell<Option<(TableVersion, bool)>>; 2],
 }
 
 /// The number of rows in each table.
@@ -178,7 +181,9 @@ impl Registry {
             Request::ExpireResults { min_age_s } => self.expire_results(min_age_s),
             Request::ExpectServers(servers) => self.expect_servers(&servers),
             Request::AdoptRoom(room) => self.adopt_room(&room),
-            Request::FinishSweep { lineage_id } => self.finish_sweep(server_id, lineage_id),
+            Request::FinishSweep { lineage_id, .. } if lineage_id != self.get_lineage_id() => {}
+            Request::FinishSweep { stage: SweepStage::Keys, .. } => self.finish_key_stage(server_id),
+            Request::FinishSweep { stage: SweepStage::Results, .. } => self.finish_sweep(server_id),
             Request::BeginCreation { .. }
             | Request::GetRoom { .. }
             | Request::ListRooms { .. }

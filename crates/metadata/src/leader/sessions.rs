@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use framelog_protocol::{BootId, ServerId};
 
 use super::voter_plan::{Candidate, Fitness};
-use crate::api::{MemberInfo, MemberState};
+use crate::api::{MemberInfo, MemberState, SweepStage};
 use crate::configuration::Peer;
 use crate::context::Context;
 use crate::ids::Epoch;
@@ -175,7 +175,9 @@ impl Sessions {
             surveyed_version = surveyed_version.min(version.version);
             server_ids.extend(waits.server_ids.iter().copied());
             zones.extend(waits.zones.iter().copied());
-            starting_rows.extend((!session.is_ready && row.sweep_state == SweepState::Done).then_some(row));
+            let has_reported_keys =
+                matches!(row.sweep_state, SweepState::Done | SweepState::Awaited(SweepStage::Results));
+            starting_rows.extend((!session.is_ready && has_reported_keys).then_some(row));
         }
         starting_rows.retain(|row| {
             row.version.max(registry.get_failure_version()) <= surveyed_version

@@ -4,7 +4,7 @@ use framelog_protocol::{BootId, ServerId, Zone};
 
 use super::Registry;
 use super::paged_map::PagedMap;
-use crate::api::{MemberInfo, MemberState, RequestError};
+use crate::api::{MemberInfo, MemberState, RequestError, SweepStage};
 use crate::ids::{DiskId, LineageId, TableId};
 use crate::members::{MemberRow, MemberTable, SweepState};
 
@@ -29,30 +29,34 @@ impl Registry {
         let reset_row = |row: &MemberRow| {
             // A server that was lost before has no room that is younger than the table.
             let is_recent = matches!(row.info.state, MemberState::Running | MemberState::Down);
-            let is_awaited = is_recent || row.sweep_state == SweepState::Awaited;
-            MemberRow { sweep_state: if is_awaited { SweepState::Awaited } else { SweepState::Due }, ..*row }
+            let is_awaited = is_recent || matches!(row.sweep_state, SweepState::Awaited(_));
+            MemberRow {
+                sweep_state: if is_awaited { SweepState::Awaited(SweepStage::Keys) } else { SweepState::Due },
+                ..*row
+            }
         };
         self.members = MemberTable::from_rows(TableId(lineage_id.0), members.iter_rows().map(reset_row));
     }
 
     pub(super) fn is_sweeping(&self) -> bool {
-        self.members.iter_awaited_members().next().is_some()
+        self.members.iter_awaited_members(SweepStage::Results).next().is_some()
     }
 
-    /// Fails while a room may exist of which no server that has finished the sweep has a copy.
-    pub(super) fn check_keys_are_complete(&self) -> Result<(), RequestError> {
-        if !self.is_sweeping() || !self.header.is_import && self.members.awaits_one_failure_domain() {
+    /// Fails while a room of `stage` may exist that no server has reported. Results also wait until the silent servers are lost.
+    pub(super) fn check_sweep(&self, stage: SweepStage) -> Result<(), RequestError> {
+        let may_omit = |info: &MemberInfo| {
+            !self.header.is_import && (stage == SweepStage::Keys || info.state == MemberState::Lost)
+        };
+        let (cache, version) = (&self.sweep_verdicts[stage as usize], self.members.get_version());
+        let cached = cache.get().filter(|(cached_version, _)| *cached_version == version).map(|(_, verdict)| verdict);
+        let is_complete = cached.unwrap_or_else(|| {
+            self.members.awaits_one_failure_domain(stage) && self.members.iter_awaited_members(stage).all(may_omit)
+        });
+        cache.set(Some((version, is_complete)));
+        if is_complete {
             return Ok(());
         }
-        Err(RequestError::Sweeping { awaited_servers: self.members.list_awaited_servers() })
-    }
-
-    /// Like [`Self::check_keys_are_complete`], and also fails until the awaited servers are lost.
-    pub(super) fn check_rooms_are_complete(&self) -> Result<(), RequestError> {
-        if self.members.iter_awaited_members().all(|info| info.state == MemberState::Lost) {
-            return self.check_keys_are_complete();
-        }
-        Err(RequestError::Sweeping { awaited_servers: self.members.list_awaited_servers() })
+        Err(RequestError::Sweeping { awaited_servers: self.members.list_awaited_servers(stage) })
     }
 
     pub(super) fn register_member(&mut self, info: MemberInfo) {
@@ -78,9 +82,9 @@ impl Registry {
         if info.state == MemberState::Running {
             self.header.failure_version = self.members.get_version().version;
         }
-        if state == MemberState::Left && sweep_state == SweepState::Awaited {
+        if state == MemberState::Left && matches!(sweep_state, SweepState::Awaited(_)) {
             // A drain follows the server's sweep, and leaves it no room.
-            self.finish_sweep(server_id, self.get_lineage_id());
+            self.finish_sweep(server_id);
         }
         self.members.prune_left_rows();
     }
@@ -92,7 +96,7 @@ impl Registry {
                 row.forgotten_disk_id = Some(disk_id).filter(|id| *id != DiskId::default());
             });
             self.header.failure_version = self.members.get_version().version;
-            self.finish_sweep(server_id, self.get_lineage_id());
+            self.finish_sweep(server_id);
         }
     }
 
@@ -107,15 +111,20 @@ impl Registry {
         self.members.add_server(server_id, zone);
         self.members.update_row(server_id, |row| {
             if row.sweep_state == SweepState::Due && row.info.state != MemberState::Left {
-                row.sweep_state = SweepState::Awaited;
+                row.sweep_state = SweepState::Awaited(SweepStage::Keys);
             }
         });
     }
 
-    pub(super) fn finish_sweep(&mut self, server_id: ServerId, lineage_id: LineageId) {
-        if lineage_id != self.get_lineage_id() {
-            return;
-        }
+    pub(super) fn finish_key_stage(&mut self, server_id: ServerId) {
+        self.members.update_row(server_id, |row| {
+            if let SweepState::Awaited(stage) = &mut row.sweep_state {
+                *stage = SweepStage::Results;
+            }
+        });
+    }
+
+    pub(super) fn finish_sweep(&mut self, server_id: ServerId) {
         let was_sweeping = self.is_sweeping();
         self.members.update_row(server_id, |row| row.sweep_state = SweepState::Done);
         if was_sweeping && !self.is_sweeping() {

@@ -6,7 +6,7 @@ use super::Registry;
 use super::room_ids::IdClass;
 use crate::api::{
     Binding, FeedCursor, FeedPage, MAX_PAGE_ROOM_COUNT, Request, RequestError, RequestResult, Response, RoomFilter,
-    RoomPage, RoomStatus,
+    RoomPage, RoomStatus, SweepStage,
 };
 
 impl Registry {
@@ -15,7 +15,7 @@ impl Registry {
         let Some(key_hash) = key_hash else { return Ok(None) };
         let row = self.find_key_row(key_hash);
         if row.is_none_or(|row| row.is_provisional) {
-            self.check_keys_are_complete()?;
+            self.check_sweep(SweepStage::Keys)?;
         }
         Ok(row.map(|row| row.to_binding()))
     }
@@ -26,7 +26,7 @@ impl Registry {
             Request::GetRoom { room_id } => {
                 let status = self.get_room_status(room_id);
                 if status == RoomStatus::Unregistered && self.header.ids.classify_id(room_id) == IdClass::Foreign {
-                    self.check_rooms_are_complete()?;
+                    self.check_sweep(SweepStage::Results)?;
                 }
                 Response::Room(status)
             }
@@ -54,7 +54,7 @@ impl Registry {
             _ => None,
         };
         let rooms = room_ids.into_iter().take(limit).filter_map(describe_room).collect();
-        RoomPage { rooms, last_room_id, is_complete: self.check_rooms_are_complete().is_ok() }
+        RoomPage { rooms, last_room_id, is_complete: self.check_sweep(SweepStage::Results).is_ok() }
     }
 
     fn read_feed(&self, cursor: Option<FeedCursor>, limit: usize) -> FeedPage {
@@ -87,7 +87,7 @@ impl Registry {
             lost_rooms,
             cursor: FeedCursor { lineage_id, next_sequence },
             has_more: next_row_sequence.is_some(),
-            is_complete: self.check_rooms_are_complete().is_ok(),
+            is_complete: self.check_sweep(SweepStage::Results).is_ok(),
         }
     }
 }

@@ -96,7 +96,7 @@ impl Registry {
             self.live_rooms.insert(room_id, None);
         }
         if let Some(retention) = room.retention {
-            self.end_room(room_id, retention);
+            self.end_room(room_id, Retention { age_s: if is_unknown { retention.age_s } else { 0 }, ..retention });
         }
         if let Some(key) = room.key.as_ref().filter(|_| id_class == IdClass::Foreign) {
             // A key that has expired can have a later room. Of two rooms with players, that one expires later.
@@ -128,10 +128,8 @@ impl Registry {
         if let Some(key_hash) = self.live_rooms.remove(room_id).flatten() {
             self.keys.set_expiry(key_hash, room_id, get_key_expiry_s(row));
         }
-        // An expired result of an earlier lineage is no news, so it must not show as a gap.
-        let is_news =
-            self.header.ids.classify_id(room_id) != IdClass::Foreign || self.feed.sequences.contains_key(room_id);
-        if is_news || !self.feed.is_expired(row, self.get_clock_s()) {
+        // An adopted result that has expired is no news, so it must not show as a gap.
+        if ended_at_s == self.get_clock_s() || !self.feed.is_expired(row, self.get_clock_s()) {
             self.feed.append_row(row);
         } else {
             self.close_id(room_id);

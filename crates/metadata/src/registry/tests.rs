@@ -145,6 +145,15 @@ fn each_result_keeps_its_first_retention_and_only_a_missed_one_is_a_gap() {
 }
 
 #[test]
+fn an_end_that_is_reported_after_its_retention_still_reaches_the_feed() {
+    let mut fixture = Fixture::new();
+    let room_id = fixture.create_room(1);
+    fixture.apply_request(Request::EndRoom { room_id, retention: Retention { age_s: 7200, retention_s: 3600 } });
+    fixture.advance_clock(3599);
+    assert_eq!(fixture.read_feed(None).ended_rooms, [room_id]);
+}
+
+#[test]
 fn an_operator_expires_old_results_at_once_and_their_rows_go_in_bounded_steps() {
     let mut fixture = Fixture::new();
     let room_ids = Vec::from_iter((0..3000).map(|key_hash| fixture.create_room(key_hash)));

@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use framelog_metadata::{AdoptedRoom, ClusterId, Request, RequestError, Response, Retention, RoomStatus, Seeds};
+use framelog_metadata::{
+    AdoptedRoom, ClusterId, Request, RequestError, Response, Retention, RoomStatus, Seeds, SweepStage,
+};
 use framelog_protocol::RoomId;
 
 use crate::backend::{RETENTION, build_room};
@@ -153,6 +155,19 @@ fn an_import_waits_for_every_server_that_any_file_lists() {
     let page = harness.read_feed(0, None);
     assert_eq!((BTreeSet::from_iter(page.ended_rooms), page.is_complete), ([0, 2, 4].map(RoomId).into(), true));
     assert_eq!(harness.get_room(0, RoomId(6)), Ok(RoomStatus::Closed));
+}
+
+#[test]
+fn keys_and_readiness_do_not_wait_for_old_results() {
+    let mut harness = build_earlier_cluster();
+    harness.servers[0].former_servers = (1..6).map(|index| (get_id(index), get_zone(index))).collect();
+    harness.servers[0].last_sweep_stage = SweepStage::Keys;
+    harness.start_servers(0..6);
+    harness.wait_until_ready(8 * SECOND);
+    assert_eq!(harness.create_rooms(1, 7)[..6], Vec::from_iter((0..6).map(RoomId)));
+    let awaited_servers = [get_id(0)].into_iter().collect();
+    assert_eq!(harness.get_room(1, RoomId(9)), Err(RequestError::Sweeping { awaited_servers }));
+    assert!(!harness.read_feed(1, None).is_complete);
 }
 
 #[test]

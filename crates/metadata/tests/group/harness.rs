@@ -311,7 +311,7 @@ impl Harness {
             }
         }
         if let Some((lineage_id, _)) = process.sweep.take_if(|(_, request_ids)| request_ids.is_empty()) {
-            process.metadata.submit_request(Request::FinishSweep { lineage_id }, None);
+            process.metadata.submit_request(Request::FinishSweep { lineage_id, stage: server.last_sweep_stage }, None);
         }
     }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use framelog_marker::{Marker, start_boot};
 use framelog_metadata::{
-    AdoptedRoom, Batch, Config, LOG_ID, LineageId, Metadata, RequestId, Seeds, StoredState, Waits,
+    AdoptedRoom, Batch, Config, LOG_ID, LineageId, Metadata, RequestId, Seeds, StoredState, SweepStage, Waits,
 };
 use framelog_protocol::{BootId, RoomId, ServerId, Zone};
 
@@ -65,6 +65,8 @@ pub struct Server {
     pub waits: Waits,
     pub rooms: BTreeMap<RoomId, AdoptedRoom>,
     pub former_servers: Vec<(ServerId, Zone)>,
+    /// The stage after which its sweeps stop.
+    pub last_sweep_stage: SweepStage,
     pub expiry_notice_count: u64,
     pub datagram_count: u64,
     pub sent_bytes: u64,
@@ -84,6 +86,7 @@ impl Server {
             waits: Waits::default(),
             rooms: BTreeMap::new(),
             former_servers: Vec::new(),
+            last_sweep_stage: SweepStage::Results,
             expiry_notice_count: 0,
             datagram_count: 0,
             sent_bytes: 0,
