@@ -185,6 +185,11 @@ impl Replica {
         } else if quorum.is_some_and(|quorum| self.can_start_election(quorum) || !self.is_recovery_vetoed()) {
             return None;
         } else if self.iter_later_nodes().next().is_some() {
+            // The status of an intact log may precede that move.
+            let is_damaged = |status: &&Status| status.position.length == 0 || status.is_disk_outdated;
+            if statuses().filter(is_damaged).count() < 2 {
+                return None;
+            }
             // Entry 0 dates no member that joined after this log's end.
             let may_have_deleted = |status: &Status| status.position.length == 0 && status.deletion_watermark.is_some();
             if statuses().any(may_have_deleted) { LossCause::PossiblyDeleted } else { LossCause::DamagedDisks }
