@@ -18,7 +18,7 @@ const FAST_TICK_US: u64 = 17_000;
 const TAKEOVER_DELIVERY_US: u64 = 30_000;
 /// The longest tick that counts toward the gap.
 const MAX_COUNTED_TICK_US: u64 = 100_000;
-/// How long after a takeover or a stall resends are awaited, whatever the slack and the budgets.
+/// How long after a takeover or a stall resends are awaited, whatever the budgets, unless that freezes a roommate.
 const TAKEOVER_GRACE_US: u64 = 200_000;
 const STALL_GRACE_US: u64 = 75_000;
 
@@ -79,6 +79,16 @@ impl PlayerWaits {
         get_max_wait_us(tail.get_settings(), host.estimate_failover_us() + estimate_commit_us(host))
             .min(slack_us.max(min_wait_us))
             .min(self.get_affordable_wait_us(tail))
+    }
+
+    /// Returns how long after its due time a grace period may hold the frame after `tail` for this player: the slack of the
+    /// roommates, but at least the time in which a successor gets the inputs. Inputs in the local socket are always read first.
+    fn get_resend_wait_us(&self, now_us: u64, tail: &History, inputs: &Inputs, host: &impl Host) -> u64 {
+        let has_other_input = !inputs.get_arrivals(tail.get_frame_count()).received.is_empty();
+        let slack_us = inputs.get_roommate_tolerance_us(now_us, self.seats).filter(|_| has_other_input);
+        slack_us.map_or(u64::MAX, |slack_us| {
+            slack_us.max(host.estimate_failover_us() + MIN_WAIT_US) + host.get_client_queue_delay_us()
+        })
     }
 
     /// Classifies the silence of this awaited player once it has lasted a tick past `grace_end_us`. Until then it
@@ -144,6 +154,8 @@ pub(super) struct DeadlinePolicy {
     /// The ends of the grace periods for resends. Waits within them are not charged.
     takeover_grace_end_us: u64,
     stall_grace_end_us: u64,
+    /// Every game is frozen after a pause, so this one ignores the slack.
+    pause_grace_end_us: u64,
     /// The seats that were awaited last. They also pay for the frames that fell due during the wait.
     charged_seats: SeatSet,
     /// The seats that were awaited since their latest message. Only their messages read `players`.
@@ -161,6 +173,7 @@ impl DeadlinePolicy {
             takeover_grace_end_us: (now_us + TAKEOVER_GRACE_US)
                 .min(latest_due_us + get_max_delay_us(tail.get_settings()) - TAKEOVER_DELIVERY_US),
             stall_grace_end_us: 0,
+            pause_grace_end_us: 0,
             charged_seats: SeatSet::EMPTY,
             late_seats: SeatSet::EMPTY,
             players: groups.map(|&seats| PlayerWaits { seats, ..PlayerWaits::default() }).collect(),
@@ -174,7 +187,7 @@ impl DeadlinePolicy {
 
     /// Gives the players the longest possible time from `end_us`, because they sample again only once they hear of it.
     pub fn handle_pause_end(&mut self, end_us: u64, settings: &RoomSettings) {
-        (self.stall_grace_end_us, self.charged_seats) = (end_us + get_max_delay_us(settings), SeatSet::EMPTY);
+        (self.pause_grace_end_us, self.charged_seats) = (end_us + get_max_delay_us(settings), SeatSet::EMPTY);
     }
 
     /// Notes that the player of `seats` was heard.
@@ -203,7 +216,8 @@ impl DeadlinePolicy {
         self.late_seats.0 |= awaited.0;
         let delivery_us = estimate_commit_us(host) + TAKEOVER_DELIVERY_US;
         let latest_us = due_us + get_max_delay_us(tail.get_settings()).saturating_sub(delivery_us);
-        let grace_end_us = self.takeover_grace_end_us.min(latest_us).max(self.stall_grace_end_us);
+        let resend_end_us = self.takeover_grace_end_us.min(latest_us).max(self.stall_grace_end_us);
+        let grace_end_us = resend_end_us.max(self.pause_grace_end_us);
         let (mut deadline_us, mut wake_us) = (0, u64::MAX);
         for player in self.players.iter_mut().filter(|player| player.seats.is_subset(awaited)) {
             wake_us =
@@ -211,8 +225,11 @@ impl DeadlinePolicy {
             if player.silence == Silence::Isolated && host.has_player_outage() {
                 inputs.stop_awaiting(player.seats);
             } else {
+                let resend_us = player.get_resend_wait_us(now_us, tail, inputs, host);
+                let limited_grace_end_us =
+                    resend_end_us.min(due_us.saturating_add(resend_us)).max(self.pause_grace_end_us);
                 deadline_us =
-                    deadline_us.max(grace_end_us).max(due_us + player.get_wait_us(now_us, tail, inputs, host));
+                    deadline_us.max(limited_grace_end_us).max(due_us + player.get_wait_us(now_us, tail, inputs, host));
             }
         }
         let deadline_us = (deadline_us > now_us).then_some(deadline_us.min(wake_us));
