@@ -272,6 +272,10 @@ impl Cluster {
         self.state.membership.cluster_identity.set_seed_addresses(seed_addresses, unresolved_seeds);
     }
 
+    pub fn is_overloaded(&self) -> bool {
+        self.state.is_overloaded
+    }
+
     /// While `is_overloaded`, the node takes no new rooms, whatever its configured capacity.
     pub fn set_overloaded(&mut self, is_overloaded: bool) {
         self.state.is_overloaded = is_overloaded;

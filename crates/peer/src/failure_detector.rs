@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 
 use crate::message::{Condition, Heartbeat};
 use crate::peer_clock::PeerClock;
-use crate::suspicion_timeout::{MAX_SILENCE_US, SuspicionTimeout};
+use crate::suspicion_timeout::{MAX_SILENCE_US, MAX_STEADY_TIMEOUT_US, SuspicionTimeout};
 use crate::transport::{ECHO_LIFETIME_US, HEARTBEAT_INTERVAL_US, PeerTransport};
 
 /// The time that a newly monitored peer gets to start its echoes, besides two round trips: it may first have to
@@ -30,8 +30,6 @@ const ROUND_TRIP_RISE_DIVISOR: u64 = 5;
 const MIN_ROUND_TRIP_RISE_US: u64 = 200;
 /// A round trip that exceeds its minimum by more than this shows a queue.
 const MIN_QUEUE_DELAY_US: u64 = 30_000;
-/// Only repeated silences raise a suspicion timeout above this.
-const MAX_STEADY_TIMEOUT_US: u64 = 50_000;
 /// How long a link counts as unreliable after the latest sign of that.
 const UNRELIABLE_DURATION_US: u64 = 500_000;
 /// Rooms are told of an unreliable link this often, because an append that passes it makes a candidate a follower again.
@@ -123,6 +121,7 @@ pub struct FailureDetector {
     changed_peers: Vec<MemberId>,
     /// That of the local node.
     has_hung_disk: bool,
+    is_overloaded: bool,
     /// `None` while no live peer has echoed.
     max_round_trip_us: Option<u64>,
     next_deadline_us: Option<u64>,
@@ -209,6 +208,11 @@ impl FailureDetector {
 
     pub(crate) fn set_hung_disk(&mut self, has_hung_disk: bool) {
         self.has_hung_disk = has_hung_disk;
+    }
+
+    /// A node whose event loop `is_overloaded` is slow to suspect peers that have paused before.
+    pub fn set_overloaded(&mut self, is_overloaded: bool) {
+        self.is_overloaded = is_overloaded;
     }
 
     pub fn get_peers(&self) -> impl Iterator<Item = &Peer> + Clone {
@@ -330,6 +334,9 @@ impl FailureDetector {
         });
         let mut deadline_us = u64::MAX;
         (self.max_round_trip_us, self.max_timeout_us) = (None, 0);
+        // Colocated players cost far more on another machine, so a needless failover is not cheap there.
+        let can_take_over =
+            !(self.is_overloaded || transport.get_condition().is_unhealthy || transport.has_colocated_players());
         // Two boots of one node share an address, so the monitored peers go last and decide the link's flag.
         for is_monitored in [false, true] {
             for peer in self.peers.values_mut().filter(|peer| (now_us < peer.monitored_until_us) == is_monitored) {
@@ -339,7 +346,7 @@ impl FailureDetector {
                 }
                 let round_trip_us = peer.has_echoed.then_some(peer.round_trip_us.min(MAX_ROUND_TRIP_US));
                 self.max_round_trip_us = self.max_round_trip_us.max(round_trip_us);
-                let timeout_us = peer.timeout.get_timeout_us(now_us);
+                let timeout_us = peer.timeout.get_timeout_us(now_us, can_take_over);
                 self.max_timeout_us = self.max_timeout_us.max(timeout_us);
                 if let Some(lost_us) = peer.echo_lost_us
                     && now_us >= (lost_us + MIN_ECHO_LOSS_US).max(self.stall_end_us + MAX_SILENCE_US)

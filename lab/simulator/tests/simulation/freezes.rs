@@ -1,10 +1,10 @@
-//! The report finds the freezes that the whole system has after a planted cause, and names that cause.
+//! The report finds the freezes after a planted cause and names that cause, and short server pauses cause none.
 
 use framelog_record::FreezeCause;
 use framelog_scenario::{NoiseSource, Scenario};
 use framelog_simulator::{RunOptions, run_scenario};
 
-use crate::{create_scenario, get_metric, simulate_scenario};
+use crate::{create_scenario, disable_deferral, get_metric, simulate_scenario};
 
 /// A window of 2 frames covers the round trip of 20 ms and little more.
 fn create_tight_scenario(faults: &str) -> Scenario {
@@ -54,4 +54,28 @@ fn a_silent_quit_freezes_by_another_player() {
     let mut scenario = create_tight_scenario("");
     (scenario.rooms.quit_probability, scenario.rooms.silent_quit_fraction) = (0.5, 1.0);
     assert_freeze_cause(&scenario, FreezeCause::OtherPlayer);
+}
+
+#[test]
+fn earlier_pauses_do_not_lengthen_the_stall_of_a_crash() {
+    let pauses = "{ at_s = 1, kind = 'pause', target = 'all', duration_s = 0.1, expect = 'pause', repeat_count = 4, repeat_interval_s = 0.5 }";
+    let crash = "{ at_s = 3.6, kind = 'power_loss', target = 'busiest', expect = 'failover' }";
+    let report = simulate_scenario(&disable_deferral(create_scenario(3, 5, &format!("{pauses}, {crash}")))).report;
+    assert!(report.faults[4].metrics.get("failover_stall_max_ms").unwrap() <= 70.0, "{report}");
+}
+
+#[test]
+fn a_player_who_drops_during_a_failover_freezes_no_roommate() {
+    let faults_and_events = "{ at_s = 2, kind = 'power_loss', target = 'busiest', expect = 'failover' }]
+        client_events = [{ at_s = 2, kind = 'outage', select = 'seats:0', absence_s = 1 }";
+    let outcome = simulate_scenario(&disable_deferral(create_scenario(3, 5, faults_and_events)));
+    assert_eq!(get_metric(&outcome, "clean_link_match_share"), 1.0, "{}", outcome.report);
+}
+
+#[test]
+fn a_player_who_drops_during_a_pause_of_all_servers_freezes_no_roommate() {
+    let faults_and_events = "{ at_s = 2, kind = 'pause', target = 'all', duration_s = 0.11 }]
+        client_events = [{ at_s = 2, kind = 'outage', select = 'seats:0', absence_s = 1 }";
+    let outcome = simulate_scenario(&disable_deferral(create_scenario(3, 5, faults_and_events)));
+    assert_eq!(get_metric(&outcome, "clean_link_match_share"), 1.0, "{}", outcome.report);
 }
