@@ -32,6 +32,8 @@ const SILENT_STREAM_DURATION_US: u64 = 1_500_000;
 const CATCH_UP_INTERVAL_US: u64 = 500;
 /// A snapshot has the same average rate, after a burst that covers the largest one.
 const TRANSFER_BURST_COUNT: u64 = 600;
+/// A player who falls behind can send this many of its unused live datagrams at once.
+const MAX_LIVE_BURST_COUNT: u32 = 4;
 /// The pause after the thread's budget has refused a datagram.
 const BUDGET_RETRY_US: u64 = 4000;
 /// The bytes of a typical datagram that are not entries. An unvalidated path's credit must cover them too.
@@ -65,6 +67,8 @@ struct ColdState {
     is_confirmed: bool,
     /// When the budget for transfers is full again.
     transfer_budget_full_us: u64,
+    /// The entries below this length have each paid for one datagram of a backlog.
+    spent_length: u32,
 }
 
 #[derive(Debug)]
@@ -149,6 +153,7 @@ impl Connection {
                 cookie_serial: cookie.serial,
                 is_confirmed: false,
                 transfer_budget_full_us: 0,
+                spent_length: 0,
             }),
         }
     }
@@ -405,6 +410,18 @@ impl Connection {
         std::mem::take(&mut self.was_denied_budget)
     }
 
+    /// Returns whether a datagram of a backlog replaces one that the player would be sent if it were not behind. Admission
+    /// has counted one for each entry, so only the rest draws on the thread's budget.
+    fn take_live_datagram(&mut self, role: ReplicaRole, visible_length: u32) -> bool {
+        let is_served = !self.is_spectator() && (role == ReplicaRole::Leader || self.wants_relay);
+        let is_available = is_served && self.cold.spent_length < visible_length;
+        if is_available {
+            self.cold.spent_length =
+                self.cold.spent_length.max(visible_length.saturating_sub(MAX_LIVE_BURST_COUNT)) + 1;
+        }
+        is_available
+    }
+
     /// Sends at most one datagram, and returns when to try again if entries remain that time alone holds back.
     #[inline]
     pub fn send(&mut self, now_us: u64, offer: &mut Offer, host: &mut impl Host) -> Option<u64> {
@@ -445,7 +462,10 @@ impl Connection {
         if let Some(class) = class.filter(|_| selection.is_some()) {
             if now_us < self.last_sent_us + interval_us {
                 retry_us = Some((self.last_sent_us + interval_us).max(now_us + CATCH_UP_INTERVAL_US));
-            } else if !host.take_datagram_budget(class, TrafficContent::Entries, 1) {
+            } else if !(selection.is_some_and(|span| span.kind == SpanKind::Backlog)
+                && self.take_live_datagram(status.role, visible_length)
+                || host.take_datagram_budget(class, TrafficContent::Entries, 1))
+            {
                 (self.was_denied_budget, self.is_throttled) = (true, true);
                 retry_us = Some(now_us + BUDGET_RETRY_US);
             }
