@@ -42,12 +42,23 @@ pub(crate) struct ScheduleEstimator {
 }
 
 impl ScheduleEstimator {
-    /// Returns the estimate of the leader's schedule. A report that waited in a queue makes the origin look later, so
-    /// the earlier of two samples is used.
-    pub fn handle_report(&mut self, now_us: u64, report: ProgressReport) -> Schedule {
-        let sample =
-            Schedule { id: report.schedule_id, origin_us: (now_us as i64).saturating_sub(report.room_time_us) };
-        let previous = self.previous_sample.replace(sample);
+    /// Returns the estimate of the leader's schedule that replaces `current`, which may be from an earlier leader.
+    ///
+    /// A report that waited in a queue makes the origin look later, so the earlier of two samples is used. All reports
+    /// that arrived during a local pause are late, so the up to `read_delay_us` in the socket moves nothing either.
+    pub fn handle_report(
+        &mut self,
+        (now_us, read_delay_us): (u64, u64),
+        report: ProgressReport,
+        current: Option<Schedule>,
+    ) -> Schedule {
+        let latest_us = (now_us as i64).saturating_sub(report.room_time_us);
+        let current = current.filter(|current| current.id == report.schedule_id);
+        let origin_us = current.map_or(latest_us, |current| {
+            current.origin_us.clamp(latest_us.saturating_sub_unsigned(read_delay_us), latest_us)
+        });
+        let sample = Schedule { id: report.schedule_id, origin_us };
+        let previous = self.previous_sample.replace(sample).or(current);
         previous.filter(|previous| previous.id == sample.id && previous.origin_us < sample.origin_us).unwrap_or(sample)
     }
 }
@@ -57,14 +68,21 @@ mod tests {
     use super::*;
 
     #[test]
-    fn one_delayed_report_does_not_move_the_estimate_but_a_new_schedule_does() {
-        let mut estimator = ScheduleEstimator::default();
-        let origins_us =
-            [(1000, 1, 900), (2500, 1, 1900), (3000, 2, 2000)].map(|(now_us, schedule_id, room_time_us)| {
-                estimator
-                    .handle_report(now_us, ProgressReport { schedule_id, room_time_us, agreed_frame_count: 0 })
-                    .origin_us
-            });
-        assert_eq!(origins_us, [100, 100, 1000]);
+    fn a_delayed_report_does_not_move_the_estimate_but_a_lasting_change_or_a_new_schedule_does() {
+        let (mut estimator, mut schedule) = (ScheduleEstimator::default(), Schedule { id: 1, origin_us: 100 });
+        for (now_us, read_delay_us, schedule_id, reported_origin_us, expected_origin_us) in [
+            (1000, 0, 1, 190, 100),
+            (2000, 90, 1, 180, 100),
+            (2000, 90, 1, 170, 100),
+            (3000, 0, 1, 600, 100),
+            (4000, 0, 1, 610, 600),
+            (5000, 90, 1, 550, 550),
+            (6000, 90, 2, 1000, 1000),
+        ] {
+            let room_time_us = now_us as i64 - reported_origin_us;
+            let report = ProgressReport { schedule_id, room_time_us, agreed_frame_count: 0 };
+            schedule = estimator.handle_report((now_us, read_delay_us), report, Some(schedule));
+            assert_eq!(schedule.origin_us, expected_origin_us, "now_us is {now_us}");
+        }
     }
 }

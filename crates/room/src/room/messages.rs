@@ -67,7 +67,8 @@ impl Room {
         match (message, &mut self.role) {
             (RoomMessage::Progress(report), Role::Follower(estimator)) if is_from_leader => {
                 let sent_us = now_us.saturating_sub(host.get_round_trip_us(peer.id) / 2);
-                self.schedule = Some(estimator.handle_report(sent_us, report));
+                let times_us = (sent_us, host.get_client_queue_delay_us());
+                self.schedule = Some(estimator.handle_report(times_us, report, self.schedule));
                 self.cold.agreed_frames.handle_report(report.agreed_frame_count, &mut self.replica, host);
             }
             (RoomMessage::Differences(summary), _) if is_from_leader => summary.store(&mut self.replica, host),
