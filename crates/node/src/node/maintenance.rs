@@ -177,6 +177,7 @@ impl Node {
     fn update_condition(&mut self) {
         let context = &mut self.context;
         context.health.advance(context.now_us, &mut context.detector, &mut context.transport);
+        context.detector.set_overloaded(self.cluster.is_overloaded());
         // If all nodes are slow, that is the norm.
         let has_better_peers = context.detector.get_peers().filter(|peer| peer.is_available()).count() >= 2;
         self.cluster.get_node_report().is_slow =
