@@ -79,3 +79,11 @@ fn a_player_who_drops_during_a_pause_of_all_servers_freezes_no_roommate() {
     let outcome = simulate_scenario(&disable_deferral(create_scenario(3, 5, faults_and_events)));
     assert_eq!(get_metric(&outcome, "clean_link_match_share"), 1.0, "{}", outcome.report);
 }
+
+#[test]
+fn a_server_that_takes_over_just_after_its_own_pause_keeps_the_schedule() {
+    let pauses = [(0, 2.0), (1, 2.3), (2, 2.6)]
+        .map(|(zone, at_s)| format!("{{ at_s = {at_s}, kind = 'pause', target = 'zone:{zone}', duration_s = 0.13 }}"));
+    let outcome = simulate_scenario(&disable_deferral(create_scenario(3, 6, &pauses.join(", "))));
+    assert_eq!(get_metric(&outcome, "clean_match_share"), 1.0, "{}", outcome.report);
+}

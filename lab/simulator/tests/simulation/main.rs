@@ -1,5 +1,6 @@
 //! The whole system on virtual time: scripted faults, and a fixed range of seeds.
 
+mod catch_up;
 mod client_scripts;
 mod creation;
 mod determinism;
