@@ -225,7 +225,9 @@ impl DeadlinePolicy {
             if player.silence == Silence::Isolated && host.has_player_outage() {
                 inputs.stop_awaiting(player.seats);
             } else {
-                let resend_us = player.get_resend_wait_us(now_us, tail, inputs, host);
+                // A later frame follows a pause, in which inputs may have been lost.
+                let resend_us =
+                    if now_us < latest_us { player.get_resend_wait_us(now_us, tail, inputs, host) } else { u64::MAX };
                 let limited_grace_end_us =
                     resend_end_us.min(due_us.saturating_add(resend_us)).max(self.pause_grace_end_us);
                 deadline_us =

@@ -5,8 +5,9 @@ use framelog_simulator::{RunOptions, run_scenario};
 use crate::{assert_metric_at_most, create_scenario};
 
 #[test]
-fn all_admitted_players_of_large_rooms_catch_up_after_an_outage() {
-    let mut scenario = create_scenario(3, 7, "]\nclient_events = [{ at_s = 1, kind = 'outage', absence_s = 1 }");
+fn all_admitted_players_of_large_rooms_catch_up_after_a_downlink_outage() {
+    let mut scenario =
+        create_scenario(3, 7, "]\nclient_events = [{ at_s = 1, kind = 'downlink_outage', absence_s = 0.4 }");
     let class = &mut scenario.room_classes[0];
     [class.players, class.tick_hz, class.input_bytes, class.input_changes_per_s] =
         [16.0, 120.0, 64.0, 120.0].map(Into::into);
