@@ -67,7 +67,7 @@ struct ColdState {
     is_confirmed: bool,
     /// When the budget for transfers is full again.
     transfer_budget_full_us: u64,
-    /// The entries below this length have each paid for one datagram of a backlog.
+    /// The entries below this length have each paid for one datagram of a backlog or a repair.
     spent_length: u32,
 }
 
@@ -410,8 +410,8 @@ impl Connection {
         std::mem::take(&mut self.was_denied_budget)
     }
 
-    /// Returns whether a datagram of a backlog replaces one that the player would be sent if it were not behind. Admission
-    /// has counted one for each entry, so only the rest draws on the thread's budget.
+    /// Returns whether a datagram with entries that the player lacks goes without the thread's budget. One for each new
+    /// entry does, which admission has counted, so that no admitted player falls further behind.
     fn take_live_datagram(&mut self, role: ReplicaRole, visible_length: u32) -> bool {
         let is_served = !self.is_spectator() && (role == ReplicaRole::Leader || self.wants_relay);
         let is_available = is_served && self.cold.spent_length < visible_length;
@@ -462,11 +462,12 @@ impl Connection {
         if let Some(class) = class.filter(|_| selection.is_some()) {
             if now_us < self.last_sent_us + interval_us {
                 retry_us = Some((self.last_sent_us + interval_us).max(now_us + CATCH_UP_INTERVAL_US));
-            } else if !(selection.is_some_and(|span| span.kind == SpanKind::Backlog)
+            } else if !(selection.is_some_and(|span| matches!(span.kind, SpanKind::Backlog | SpanKind::Repair))
                 && self.take_live_datagram(status.role, visible_length)
                 || host.take_datagram_budget(class, TrafficContent::Entries, 1))
             {
                 (self.was_denied_budget, self.is_throttled) = (true, true);
+                self.window.discard_overflow();
                 retry_us = Some(now_us + BUDGET_RETRY_US);
             }
             selection.take_if(|_| retry_us.is_some());

@@ -244,6 +244,11 @@ impl SendWindow {
         self.overflow_indices.start.max(self.reached_length)..self.overflow_indices.end.min(visible_length)
     }
 
+    /// Gives up the repeats that did not fit the latest live datagram, so that they hold back no backlog.
+    pub fn discard_overflow(&mut self) {
+        self.overflow_indices = 0..0;
+    }
+
     /// Returns the index of the next entry to send, if that must first be read from the history file.
     #[inline]
     pub fn find_unloaded_index(&self, log: &Log, visible_length: u32) -> Option<u32> {
