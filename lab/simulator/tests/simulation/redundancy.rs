@@ -383,10 +383,14 @@ fn a_returning_player_on_a_lossy_link_finds_its_room_running_after_a_move_and_a_
         gilbert_elliott = { mean_good_ms = 1000, mean_bad_ms = 1000, loss_good = 0.1, loss_bad = 0.1 }";
     scenario.profiles.insert("probe".into(), toml::from_str(profile).unwrap());
     for seed in 0..48 {
-        let outcome = run_scenario(&Scenario { seed, ..scenario.clone() }, &RunOptions::default(), |_, _| {}).unwrap();
-        let is_any_paused = outcome.servers.0.iter().any(|server| server.paused_room_count > 0);
-        assert!(!is_any_paused, "a room stays paused with seed {seed}: {}", outcome.servers);
-        assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+        let is_any_paused_at = |duration_s| {
+            let scenario = Scenario { seed, duration_s, ..scenario.clone() };
+            let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+            assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+            outcome.servers.0.iter().any(|server| server.paused_room_count > 0)
+        };
+        // The gauge also counts a room during the 2 ms of a planned handover, so the same run is sampled again.
+        assert!(!(is_any_paused_at(20.0) && is_any_paused_at(20.01)), "a room stays paused with seed {seed}");
     }
 }
 
