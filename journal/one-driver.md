@@ -25,6 +25,13 @@ The simulator does not charge for room visits yet. That is one override of `run_
   passed on a path that production lacks. The driver now counts them, in the counter and in the client queue's delay.
 - **A simulated server went on running after a drain that the real one ends with an error.** The tests of that case now read the exit.
 
+## Checks (simulated)
+
+- The scripted tests and seeds 0 to 299 pass. Of 600 untried seeds from 80000000, two failed: in each a spectator stalled for 0.35 or 0.44 s when a kick of the only player ended
+  the room. That cause was not traced further, and no run without the driver can repeat those seeds.
+- The benchmark of the frame path had imitated the pace with three constants. Under the driver's own pacing it has 6,848 turns where it had 6,821, and the same 2.541 datagrams to players and
+  0.013 syncs for each room-frame.
+
 ## Changed tests, for review
 
 | Test | Change | Why |
