@@ -27,6 +27,7 @@ rooms count with the estimate. The rule so changes nothing for a loop that fills
 
 **Limits.** A loop that has never sent a batch of 16 has no measurement, so a wave onto an empty cluster of slow machines is still admitted. The limit keeps no reserve for a failover:
 a reserve would override a capacity that an operator has set, on a figure that a busy host inflates. With AF_XDP a send is cheap, so the cost is underestimated.
+A room whose cost is set by its bytes is overestimated: on a saturated host, 29 of 73 rooms, most of them large, in one burst were admitted.
 
 ## Ended rooms
 
@@ -45,6 +46,8 @@ assumes 6 MiB a room, and an ended replica with its archive entry took 13 KiB he
 
 **The cost.** The old limit happened to protect the CPU from a flood of creations. Now that flood runs into the overload check at 90%, and games with a window of 8
 freeze before it. Creations need a budget of their own.
+
+`spectators_and_ended_rooms_use_up_the_admission_share` is now `spectators_use_up_the_admission_share_and_ended_rooms_only_memory`, which tests both sides of the new limit.
 
 ## Spectators
 
