@@ -64,6 +64,10 @@ All matches then finished, and every player's frames were those of the replay. `
 
 Of the last row, 750 ms is the wait for receipts. The WALs held only seconds of play, so no figure includes a long replay.
 
+**A miss with long WALs.** `scenarios/total-power-loss.toml` has about 450 rooms on three single cores, minutes of play in each WAL, and Wi-Fi and cellular links. In one run of a release build without LTO,
+all 868 matches finished, and the slowest room of each of ten power losses took 1.50 to 2.28 s. Two exceeded 2 s, and all missed the scenario's target of 1 s, which was [nearly met](resuming-after-a-power-loss.md) before.
+The 750 ms begin only after the replay, and connected players no longer end them early. Nothing was tried against that.
+
 `disk_markers.rs` restores one, two and three disks, copies a directory, swaps volumes and deletes segments, while the players are offline. With a planted bug that takes every known disk for complete,
 six of its eleven tests fail, three of them because a room ran without its confirmed frames. Simulated, 2,000 seeds and 600 varied ones passed, and 110 of the first restored two or three disks.
 
