@@ -65,7 +65,7 @@ fn choose_evicted_index<'a>(now_us: u64, connections: impl Iterator<Item = (usiz
 }
 
 /// Tells the sender of `hello` that it will never get a connection.
-fn refuse_hello(source: SocketAddr, hello: &Hello, refusal: Refusal, host: &mut impl Host) {
+pub(crate) fn refuse_hello(source: SocketAddr, hello: &Hello, refusal: Refusal, host: &mut impl Host) {
     let nonce = (u128::from(host.get_random()) << 64 | u128::from(host.get_random())).to_le_bytes();
     let reply = HelloReply::Refused(refusal);
     host.get_client_datagrams().push_with(source, |buffer| hello.seal_reply(&nonce, &reply, buffer));

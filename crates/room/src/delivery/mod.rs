@@ -22,6 +22,7 @@ use framelog_replication::{Replica, Role};
 use self::connection::{Connection, Offer};
 pub use self::connection_table::CONNECTION_SERIAL_BITS;
 use self::connection_table::ConnectionTable;
+pub(crate) use self::connection_table::refuse_hello;
 pub(crate) use self::snapshots::SnapshotCache;
 use self::takeover::Takeover;
 use crate::Host;

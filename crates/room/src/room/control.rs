@@ -2,10 +2,11 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{Control, ControlError, ControlStep, FeatureSet, Hello, HelloReply, Refusal};
+use framelog_protocol::{Control, ControlError, ControlStep, FeatureSet, Hello, Refusal};
 
 use super::Room;
 use crate::Host;
+use crate::delivery::refuse_hello;
 use crate::role::Role;
 
 impl Room {
@@ -39,9 +40,7 @@ impl Room {
             _ => return true,
         };
         if !hello.is_contact_only {
-            let nonce = (u128::from(host.get_random()) << 64 | u128::from(host.get_random())).to_le_bytes();
-            let reply = HelloReply::Refused(refusal);
-            host.get_client_datagrams().push_with(source, |buffer| hello.seal_reply(&nonce, &reply, buffer));
+            refuse_hello(source, hello, refusal, host);
         }
         false
     }
