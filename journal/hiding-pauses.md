@@ -38,7 +38,7 @@ A failover among three servers gives the others half as much again. Simulated wi
 | 44% | 61%; 83% | 1.57; 1.27 | 47%; 45% |
 | 72% | 10%; 44% | 2.24; **2.75** | 1%; 1% |
 
-The worst seed pauses two servers at once for about 120 ms, which no failover hides. Returning rooms after 0.2 s in place of 2 s, and three times as fast, gained 1.5 points at 44%, and was left out.
+The worst seed pauses two servers at once for 107 ms, which no failover hides. Returning rooms after 0.2 s in place of 2 s, and three times as fast, gained 1.5 points at 44%, and was left out.
 
 ## On seeds that no tuning used
 
@@ -61,7 +61,7 @@ Three servers at 90% of admission each stop for 30 to 200 ms every 3 s, at a win
 | Leader changes of 675 rooms in 30 s | 3,384 | **7,017** | 675 |
 | Longest stall | 336 ms | **368 ms** | |
 
-One overlap of two servers' pauses accounts for 0.74 points and for the longest stall. Most of the rest are pauses of a server that led 450 rooms after an earlier failover. Without any failover, these pauses
+One overlap of two servers' pauses accounts for 0.74 points and for the longest stall. Most of the rest are pauses of a server that led about 400 rooms or more after an earlier failover. Without any failover, these pauses
 would freeze about 1.4% of the frames by calculation. So one leader a room cannot meet both aims, and striped frames are the design that could.
 
 ## The catch-up budget

@@ -1,10 +1,10 @@
 //! The report finds the freezes after a planted cause and names that cause, and short server pauses cause none.
 
 use framelog_record::FreezeCause;
-use framelog_scenario::{NoiseSource, Scenario};
+use framelog_scenario::{Distribution, NoiseSource, Scenario};
 use framelog_simulator::{RunOptions, run_scenario};
 
-use crate::{create_scenario, disable_deferral, get_metric, simulate_scenario};
+use crate::{ROOM_COUNT, create_scenario, disable_deferral, get_metric, simulate_scenario};
 
 /// A window of 2 frames covers the round trip of 20 ms and little more.
 fn create_tight_scenario(faults: &str) -> Scenario {
@@ -85,5 +85,19 @@ fn a_server_that_takes_over_just_after_its_own_pause_keeps_the_schedule() {
     let pauses = [(0, 2.0), (1, 2.3), (2, 2.6)]
         .map(|(zone, at_s)| format!("{{ at_s = {at_s}, kind = 'pause', target = 'zone:{zone}', duration_s = 0.13 }}"));
     let outcome = simulate_scenario(&disable_deferral(create_scenario(3, 6, &pauses.join(", "))));
+    assert_eq!(get_metric(&outcome, "clean_match_share"), 1.0, "{}", outcome.report);
+}
+
+#[test]
+#[should_panic(expected = "leaders change")]
+fn known_issue_short_pauses_freeze_no_game_and_change_each_leader_at_most_once() {
+    let mut scenario = create_scenario(3, 30, "");
+    scenario.client.prediction_window_frames = 8;
+    let interval_s = Distribution::Uniform { min: 0.9, max: 5.1 };
+    scenario.noise.pause =
+        Some(NoiseSource { interval_s, duration_ms: Distribution::Uniform { min: 30.0, max: 200.0 } });
+    let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    let takeover_count = outcome.coverage.get_count("room.takeovers");
+    assert!(takeover_count <= ROOM_COUNT as u64, "leaders change {takeover_count} times");
     assert_eq!(get_metric(&outcome, "clean_match_share"), 1.0, "{}", outcome.report);
 }
