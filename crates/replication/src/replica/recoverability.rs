@@ -186,8 +186,13 @@ impl Replica {
             return None;
         } else if self.iter_later_nodes().next().is_some() {
             // The status of an intact log may precede that move.
-            let is_damaged = |status: &&Status| status.position.length == 0 || status.is_disk_outdated;
-            if statuses().filter(is_damaged).count() < 2 {
+            let is_damaged = |Answer { member, status, .. }: &&Answer| {
+                let voter = self.get_members().filter(|voter| voter.id.node_id == member.id.node_id).last();
+                let has_log =
+                    voter.map_or(status.has_joined && !status.is_disk_outdated, |voter| status.covers(voter.id));
+                status.position.length == 0 || !has_log
+            };
+            if answers().filter(is_damaged).count() < 2 {
                 return None;
             }
             // Entry 0 dates no member that joined after this log's end.
