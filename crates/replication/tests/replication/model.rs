@@ -15,6 +15,7 @@ use stateright::{Checker, HasDiscoveries, Model, Property};
 use crate::late_boots::start_recovery_of_uncommitted_move;
 use crate::markers::relocate_leader;
 use crate::node::{Node, get_node_index};
+use crate::simulation::Simulation;
 use crate::world::{World, compute_hash};
 
 /// Longer than every timeout, so that a node's armed timers expire together.
@@ -40,6 +41,8 @@ enum Markers {
 enum Prologue {
     #[default]
     None,
+    /// Node 1 lacks one committed frame.
+    LaggingFollower,
     /// The leader has started on a second host, and the processes of both followers have restarted.
     RelocationAndKills,
     /// The leader has started on a second host, and the host of one follower has restarted.
@@ -54,10 +57,17 @@ impl Prologue {
     fn create_world(self, node_count: usize) -> World {
         let mut simulation = match self {
             Self::None => return World::new(node_count),
+            Self::LaggingFollower => Simulation::new(node_count, 0),
             Self::RecoveryOfUncommittedMove | Self::PromisesForUncommittedMove => start_recovery_of_uncommitted_move(),
             Self::RelocationAndKills | Self::RelocationAndReboot => relocate_leader(),
         };
         match self {
+            Self::LaggingFollower => {
+                simulation.is_player_connected = false;
+                simulation.wait_until_settled();
+                simulation.isolate(1);
+                simulation.play_frames(1);
+            }
             Self::RelocationAndKills => (1..3).for_each(|index| simulation.kill(index)),
             Self::RelocationAndReboot => simulation.cut_power(1),
             Self::PromisesForUncommittedMove => {
@@ -552,10 +562,10 @@ define_checks! {
     membership: 4, { replacement_count: 1, partition_count: 1, proposal_count: 1 };
     move_in_a_partition: 4, { replacement_count: 1, partition_count: 1, proposal_count: 1, initial_side_mask: 0b0100 };
     reboots: 3, { restart_count: 2, disk_fault_count: 1, proposal_count: 1 };
-    old_disk_in_a_partition: 3, { restart_count: 1, markers: Markers::KeptOrLost, disk_fault_count: 1, proposal_count: 1, partition_count: 1 };
+    old_disk_in_a_partition: 3, { restart_count: 1, markers: Markers::KeptOrLost, disk_fault_count: 1, proposal_count: 1, partition_count: 1, initial_side_mask: 0b010 };
     process_restart: 3, { restart_count: 1, markers: Markers::Kept, partition_count: 2 };
     two_process_restarts: 3, { restart_count: 2, markers: Markers::Kept, proposal_count: 1, initial_side_mask: 0b100 };
-    two_outdated_disks: 3, { restart_count: 2, markers: Markers::Kept, disk_fault_count: 2, proposal_count: 1 };
+    two_outdated_disks: 3, { prologue: Prologue::LaggingFollower, restart_count: 2, markers: Markers::Kept, disk_fault_count: 2 };
     stale_marker: 3, { relocation_count: 1, return_count: 1, partition_count: 1 };
     stale_marker_after_kills: 3, { prologue: Prologue::RelocationAndKills, return_count: 1, partition_count: 2 };
     stale_marker_after_reboot: 3, { prologue: Prologue::RelocationAndReboot, return_count: 1, partition_count: 2 };
