@@ -82,6 +82,10 @@ impl Redundancy {
 
     /// Returns whether the draining `voter_id` hears a player that no other voter hears, or has yet to report.
     pub fn has_dependent_player(&self, view: NodeView, summary: RoomSummary, voter_id: MemberId) -> bool {
+        // Voters report only on live rooms.
+        if summary.room.get_ended_us().is_some() {
+            return false;
+        }
         let get_heard_seats = |id: MemberId, timeout_us: u64| match id == view.get_local().id {
             true => Some(summary.room.get_heard_seats(view.now_us.saturating_sub(timeout_us))),
             false => self.heard_players.get(&(id, summary.room_id)).map(|(seats, _)| *seats),
