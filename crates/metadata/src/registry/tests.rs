@@ -304,7 +304,7 @@ fn a_reloaded_registry_applies_entries_like_the_original() {
 
 /// Prints the size of the state at 8,300 rooms a second, with matches of 3 minutes and a retention of one hour.
 #[test]
-#[ignore = "needs 3 GB and minutes"]
+#[ignore = "needs 3 GB and up to 20 minutes"]
 fn deep_state_of_a_million_and_a_half_rooms() {
     let read_resident_mb = || {
         let pages = std::fs::read_to_string("/proc/self/statm").unwrap().split(' ').nth(1).unwrap().parse::<u64>();

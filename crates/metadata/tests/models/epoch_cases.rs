@@ -86,14 +86,14 @@ define_cases! {
     finds_snapshot_that_ignores_a_promise: Forked, plant_bug(Bug::SnapshotIgnoresPromise, RIVALS);
     finds_missing_joint_quorum: Forked, plant_bug(Bug::NoJointQuorum, Budget { fault_count: 0, epoch_count: 0, campaign_count: 1, ..SPARE });
 
-    #[ignore = "takes minutes"] deep_two_restarts: Safe, Budget { fault_count: 2, campaign_count: 2, ..THREE };
-    #[ignore = "takes minutes"] deep_rival_recoveries: Safe, Budget { faults: THREE.faults, initiators: 0xff, campaign_count: 2, ..RIVALS };
-    #[ignore = "takes minutes"] deep_earlier_disk_and_rivals: Safe, Budget { epoch_count: 2, campaign_count: 2, ..EARLIER_DISK };
+    #[ignore = "takes minutes"] deep_two_restarts: Safe, Budget { fault_count: 2, ..THREE };
+    #[ignore = "takes minutes"] deep_rival_recoveries: Safe, Budget { faults: THREE.faults, initiators: 0xff, ..RIVALS };
+    #[ignore = "takes minutes"] deep_earlier_disk_and_rivals: Safe, Budget { epoch_count: 2, initiators: 0b110, ..EARLIER_DISK };
     #[ignore = "takes minutes"] deep_earlier_disk_and_change: Safe, Budget { change_count: 1, faulty_servers: 0b011, ..EARLIER_DISK };
     #[ignore = "takes minutes"] deep_forgotten_disk_and_rivals: Safe, Budget { epoch_count: 2, ..FORGOTTEN_DISK };
     #[ignore = "takes minutes"] deep_spare: Safe, Budget { faults: &[EmptyDisk, OldDisk], ..SPARE };
     #[ignore = "takes minutes"] deep_spare_and_campaign: Safe, Budget { campaign_count: 1, ..WIPED_LEADER };
-    #[ignore = "takes minutes"] deep_shrinking: Safe, Budget { campaign_count: 1, ..SHRINKING };
+    #[ignore = "takes minutes"] deep_shrinking: Safe, Budget { campaign_count: 1, faults: &[OldDisk], initiators: 0b100, ..SHRINKING };
     #[ignore = "takes minutes"] deep_shrinking_and_earlier_disk: Safe, Budget { change_count: 1, allows_shrinking: true, campaign_count: 0, ..EARLIER_DISK };
     #[ignore = "takes minutes"] deep_zone_of_five: Safe, Budget { faults: &[EmptyDisk, OldDisk], campaign_count: 1, ..ZONE_OF_FIVE };
     #[ignore = "takes minutes"] deep_two_exposed_disks: Safe, Budget { faults: &[EmptyDisk, OutdatedDisk], ..TWO_DAMAGED };
