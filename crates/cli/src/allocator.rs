@@ -11,3 +11,8 @@ const MIN_PURGE_KIB: std::ffi::c_long = 64;
 pub fn configure_for_small_pages() {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, MIN_PURGE_KIB);
 }
+
+/// Returns freed memory to the kernel. mimalloc otherwise does so only during later calls that a server may never make.
+pub fn release_freed_memory() {
+    mimalloc::collect(true);
+}

@@ -8,6 +8,9 @@ pub use framelog_server::ServeOptions as Arguments;
 
 pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     crate::allocator::configure_for_small_pages();
-    framelog_server::run(arguments.resolve()?, Arc::new(DirectIo))?;
+    let config = arguments.resolve()?;
+    // Stretching a passphrase has used 19 MiB.
+    crate::allocator::release_freed_memory();
+    framelog_server::run(config, Arc::new(DirectIo))?;
     Ok(ExitCode::SUCCESS)
 }

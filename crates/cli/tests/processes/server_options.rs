@@ -57,3 +57,23 @@ fn an_existing_data_directory_with_a_padded_name_stays_in_use() {
     assert_server_is_in_zone_a(&hosts, command);
     assert!(hosts.directory.path().join("1\r/identity.toml").exists());
 }
+
+#[test]
+fn a_server_releases_the_memory_that_stretches_its_passphrase() {
+    let measure_anonymous_kib = |cluster_secret: &str| {
+        let hosts = Hosts::new();
+        let mut command = build_command_with_variables(&hosts, str::to_owned);
+        command.env("FRAMELOG_CLUSTER_SECRET", cluster_secret);
+        let server = ChildProcess::spawn(command, &[]).unwrap();
+        wait_until("the server answers", || hosts.get_client(1).fetch_status().is_ok());
+        let status = std::fs::read_to_string(format!("/proc/{}/status", server.get_pid())).unwrap();
+        let value = status.lines().find_map(|line| line.strip_prefix("RssAnon:")?.strip_suffix("kB")).unwrap();
+        value.trim().parse::<u64>().unwrap()
+    };
+    let [generated_kib, passphrase_kib] = [&"5e".repeat(16), "a-development-passphrase"].map(measure_anonymous_kib);
+    // Argon2id allocates 19 MiB.
+    assert!(
+        passphrase_kib < generated_kib + (8 << 10),
+        "passphrase_kib={passphrase_kib}, generated_kib={generated_kib}"
+    );
+}
