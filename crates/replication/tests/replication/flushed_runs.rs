@@ -60,8 +60,9 @@ impl World {
     /// Gives the node one more run of its prefix, if it lacks any.
     pub fn fetch_run(&mut self, index: usize) {
         let Some(log) = self.find_replica(index).map(|replica| replica.get_log()) else { return };
-        if let Some(entry_index) = log.get_verified_start().0.checked_sub(1) {
-            let run = self.checker.flushed_runs.find_run(log, entry_index).clone();
+        // Nodes flush at different lengths, so the runs that lead to the tail need not end at the verified start.
+        if let (1.., end_hash) = log.get_verified_start() {
+            let run = Arc::clone(&self.checker.flushed_runs.0[&end_hash]);
             self.call(index, |replica, _, _| {
                 replica.report_missing_run(false);
                 replica.confirm_stored_run(&run);
