@@ -32,7 +32,7 @@ The first cannot even begin under the new rules, because a candidate that hears 
 
 ## What the patch of the study got wrong
 
-All of these cost progress, not safety. Scripted tests with a slow or hung disk found the first four.
+All of these cost progress, not safety. Reading found some, and scripted tests with a slow or hung disk the others.
 
 | Fault | Fix |
 |---|---|
@@ -65,8 +65,10 @@ The false loss showed only because the planted bugs ran on more seeds than the d
 Three planted bugs, among them "trust the disk", at first passed the models that were meant for them: without a lagging follower an old disk hides nothing. The traces of conditions 2 to 4 are too long to find from a
 settled room, so those models start after a scripted prologue. The checker also gained the rule that a later leader starts with all entries that earlier ballots commit, because a follower that protects its commit length turns many forks into hangs.
 
-The models of sessions, releases and backfills are gone with the rules that they checked, and with them `deep_backfill`, which never ended. Four deep models were shrunk because they did not end in 150 s on a busy machine:
-`deep_power_loss`, `deep_stale_configuration` and `deep_three_outdated_disks` lost their proposal, and `deep_move_with_two_restarts` keeps its markers.
+The models of sessions, releases and backfills are gone with the rules that they checked, and with them `deep_backfill`, which never ended. Three deep models did not end in 150 s on a busy machine, and were shrunk:
+`deep_power_loss` and `deep_three_outdated_disks` lost their proposal, and `deep_move_with_two_restarts` keeps its markers. `deep_stale_configuration` lost its proposal too, without a full run.
+
+100,000 seeds of the random test pass. Seed 52,295 first failed on the harness, which offered a learner a run that did not end at its verified prefix.
 
 ## Replaced tests
 
