@@ -51,6 +51,22 @@ Simulated: `noisy-machines.toml` with 60 rooms, seeds 9301 to 9303.
 | Failovers; false suspicions | 3; 19 | 27; 85 |
 | Bytes a second, up; down | 5,880; 5,409 | 6,028; 5,636 |
 
+## At 500 rooms a server: no gain
+
+Simulated: `noisy-machines.toml` unchanged, seed 1, one run each. The servers are 79% busy, so two would need 118% for the third one's rooms. The later build also has a new recovery and a new driver.
+
+| | Before | After | Aim |
+|---|---|---|---|
+| `clean_link_match_share` | 15.9% | **12.1%** | 99% |
+| `clean_match_share` | 4.5% | **2.3%** | |
+| `mix_freeze_vs_reference`; `mix_missed_vs_reference` | 1.39; 0.31 | 1.39; 0.32 | 1.2; 1 |
+| Clean links: frozen ticks by `server_pause`, `leader_change`, `other_player` | 2,164; 1,502; 620 | 2,226; 1,212; 385 | |
+| Clean links: missed ticks | 1,557 | 91 | |
+| Failovers; false suspicions | 26; 23 | 42; 64 | |
+
+**Wrong guess: that the scaled runs predict this one.** They gave 44% at a similar load, for matches a third as long, and without the exception for overloaded followers. Which of these explains the difference was not measured.
+Nor was the scenario's `cluster` size run, in which a failover spreads over more servers. Three servers never admit this load by default, because it leaves no reserve.
+
 ## Real processes: a miss
 
 Three servers at 90% of admission each stop for 30 to 200 ms every 3 s, at a window of 8. One run each.
@@ -74,7 +90,7 @@ A player who was two large frames behind paid for its whole stream from the thre
 | Every datagram that is not live may be free | 24 ms | 0 |
 
 That version also freed the optional repeats, which doubled the traffic for 10 s. Freeing only backlogs left repairs competing with those repeats: a simulated catch-up took 6.3 s, against 7.5 s before.
-So repairs are free too, and a repeat that the budget refuses is dropped.
+So repairs are free too, and a repeat that the budget refuses is dropped. On real processes that gave 25 ms and no frozen frame, in one run.
 
 ## Replaced tests
 

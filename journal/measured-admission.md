@@ -29,6 +29,13 @@ rooms count with the estimate. The rule so changes nothing for a loop that fills
 a reserve would override a capacity that an operator has set, on a figure that a busy host inflates. With AF_XDP a send is cheap, so the cost is underestimated.
 A room whose cost is set by its bytes is overestimated: on a saturated host, 29 of 73 rooms, most of them large, in one burst were admitted.
 
+A later run admitted 117 of the wave, with no frozen frame and a longest stall of 49 ms.
+
+## Relaunches on two of three servers: a miss
+
+660 rooms run on the two survivors of three servers, and all apps relaunch. At `96f8036` they waited for 20 s with both loops saturated, and 18 of 18 creations were refused. That wait has gone with the stable prefix,
+and they play within 1.2 s. But 345 running rooms keep a loop 83 to 98% busy, which is at the overload threshold: two runs on a busy host refused 5 of 13 and 11 of 24 creations. Nothing was changed for it.
+
 ## Ended rooms
 
 **Problem.** An ended replica cost a sixtieth of a live room for a minute. After 13,570 matches of 0.25 s, servers that were a third busy and led 8% of their
