@@ -2,7 +2,7 @@
 
 **Problem.** [Markers](recovery-with-markers.md) replace the players as evidence, but a marker dies with its host's memory, and players did not. Where a right answer and progress conflict, a room now pauses.
 
-The figures are simulated, with the study's patch and not with the final code: matches of 100 that complete, one seed for each cell.
+The figures are simulated, with the [prototype](recovery-with-markers.md) and not with the final code: matches of 100 that complete, one seed for each cell.
 
 | Case | With witnesses | Now | What ends the pause |
 |---|---|---|---|

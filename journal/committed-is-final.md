@@ -60,7 +60,7 @@ recovery, the new epoch can be lower. That client then times out, and needs a re
 - I expected dozens of the session tests to need new timing. Apart from the suite of the stable prefix, four failed at the first run, each on a deleted rule.
 - I took the 20 s wait for a zone to be an existing rule that now merely applies to all rooms. It had depended on a deleted one: no optional transfer while players were awaited.
   Seed 70041578 lost a link, changed its leader after 12 s, started the wait again and missed the repair's 30 s. A lost link is now dated by its reports, which followers get too.
-- Seven seeds that showed undiagnosed bugs (slow readiness, creations, drains and joins) pass now. That proves nothing, because their courses changed. The known issues keep those entries.
+- Seven seeds that showed undiagnosed bugs (slow readiness, creations, drains and joins) pass now. That proves nothing, because their courses changed. The known issues keep each entry until its cause is found.
 
 ## Replaced tests
 
