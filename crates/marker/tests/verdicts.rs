@@ -234,3 +234,16 @@ fn no_boot_is_verified_for_a_predecessor_whose_acknowledged_batch_it_lacks() {
     }
     assert!(verified_count > 10_000 && outdated_count > 1000, "{verified_count}, {outdated_count}");
 }
+
+#[test]
+#[should_panic(expected = "the complete disk counts as no log")]
+fn known_issue_a_disk_that_is_longer_than_a_started_copy_is_not_outdated() {
+    let mut server = Server::create(0);
+    let copy = server.disk.clone();
+    (0..2).for_each(|index| server.sync_batch(index, 0));
+    let complete_disk = std::mem::replace(&mut server.disk, copy);
+    server.memory = HostMemory::default();
+    assert_eq!(server.restart_and_sync(), DiskProof::UNVERIFIED);
+    server.disk = complete_disk;
+    assert_eq!(server.restart_and_sync(), DiskProof::UNVERIFIED, "the complete disk counts as no log");
+}

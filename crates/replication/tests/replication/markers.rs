@@ -182,3 +182,12 @@ fn a_successor_does_not_vote_again_in_the_term_of_its_forgotten_vote() {
     simulation.wait_for_commit();
     assert_eq!(simulation.get_recovery_rule(0), Some(RecoveryRule::Majority));
 }
+
+#[test]
+#[should_panic(expected = "the condition did not hold within 10 s")]
+fn known_issue_a_successor_recovers_after_more_restarts_than_its_disk_lists() {
+    let mut simulation = Simulation::start(3);
+    simulation.isolate(0);
+    (0..=framelog_replication::MAX_DISK_BOOT_COUNT).for_each(|_| simulation.kill(1));
+    simulation.wait_for_commit();
+}
