@@ -46,6 +46,8 @@ pub(super) struct PlayerTracker {
     measures_stalls: bool,
     /// When the latest packet entered the emulated downlink.
     packet_arrival_us: Option<u64>,
+    /// The same for the latest packet with a log entry.
+    entry_arrival_us: Option<u64>,
     /// The time that the newest frame spent in the emulated downlink.
     downlink_delay_us: u64,
     frames_owed_until_us: u64,
@@ -69,6 +71,7 @@ impl PlayerTracker {
             attempts: AttemptTracker::new(now_us, room_created_us),
             stalls: StallTracker::new(period_us),
             packet_arrival_us: None,
+            entry_arrival_us: None,
             downlink_delay_us: 0,
             frames_owed_until_us: u64::MAX,
         }
@@ -275,6 +278,11 @@ impl PlayerTracker {
         self.stalls.handle_delivery(Direction::Downlink, self.packet_arrival_us.unwrap_or(now_us));
     }
 
+    #[inline]
+    pub fn handle_entry_received(&mut self, now_us: u64) {
+        self.entry_arrival_us = Some(self.packet_arrival_us.unwrap_or(now_us));
+    }
+
     pub fn handle_downlink_drop(&mut self, now_us: u64) {
         self.stalls.handle_loss(Direction::Downlink, now_us);
     }
@@ -322,6 +330,10 @@ impl PlayerTracker {
         if outcome == Some(Outcome::Completed) {
             // The wait for the notice after the last frame is neither a freeze nor a gap between frames.
             self.has_simulated_last_frame = true;
+            // A session reports the end only after its playback, which can last long after the end's entry has arrived.
+            if let Some(arrival_us) = self.entry_arrival_us {
+                self.stalls.end_wait(arrival_us.min(self.frames_owed_until_us));
+            }
             if let Some(online) = &mut self.online {
                 online.last_receipt_us = None;
             }

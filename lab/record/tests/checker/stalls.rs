@@ -134,6 +134,21 @@ fn a_stall_is_timed_before_the_downlink() {
 }
 
 #[test]
+fn the_wait_for_an_early_end_lasts_until_its_entry_arrives_and_not_until_the_playback_ends() {
+    let last_frame_us = get_frame_time_us(599) + LATENCY_US;
+    for (entry_delay_us, expected_ms) in [(100_000, 100.0), (500_000, 500.0)] {
+        let (mut run, spectator) = create_run_with_stalled_spectator();
+        let room = &mut run.rooms[0];
+        (0..=spectator).for_each(|index| room.stop_client(index, last_frame_us + 1, None));
+        (0..SEAT_COUNT).for_each(|seat| room.add_step(last_frame_us + 1, seat, ClientEvent::Quit));
+        let end_entry = ClientEvent::EntryReceived { index: 600, payload: &[12, 2, 0] };
+        room.add_step(last_frame_us + entry_delay_us, spectator, end_entry);
+        room.add_step(last_frame_us + 700_000, spectator, ClientEvent::MatchEnded { frame_count: 600 });
+        assert_eq!(run.check().metrics.get("spectator_stall_max_ms").map(f64::round), Some(expected_ms));
+    }
+}
+
+#[test]
 fn a_requested_end_does_not_complete_a_match_that_had_hung() {
     for (requested_us, expected) in
         [(11 * SECOND_US, &[][..]), (20 * SECOND_US, &["stall_max_ms", "unexplained_room_losses"])]

@@ -216,6 +216,7 @@ impl RoomChecker {
                 }
             }
             ClientEvent::EntryReceived { index: entry_index, payload } => {
+                client.player.handle_entry_received(now_us);
                 self.check_entry(context, now_us, index, entry_index, payload)
             }
             ClientEvent::FrameReceived { frame, inputs, source } => {
