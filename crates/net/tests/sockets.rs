@@ -1,5 +1,6 @@
 //! Both back ends against ordinary kernel sockets, which also verify the checksums that AF_XDP computes.
 
+use std::io::Read;
 use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::process::Command;
 use std::time::{Duration, Instant};
@@ -7,6 +8,7 @@ use std::time::{Duration, Instant};
 use framelog_net::{BatchedUdpSocket, DatagramSocket, Notifier, XdpError, XdpSocket, attach_xdp_sockets};
 use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
 use nix::sched::{CloneFlags, unshare};
+use socket2::Socket;
 
 const TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -191,6 +193,31 @@ fn xdp_follows_a_changed_neighbor_or_route_before_the_next_refresh() {
             clients[0].recv(&mut [0; 16]).is_err()
         });
         assert!(has_changed, "the old next hop was used for 1 s after `ip {change}`");
+    }
+}
+
+#[test]
+#[ignore = "needs root and iproute2"]
+fn xdp_sends_from_the_new_mac_address_of_its_interface() {
+    let (clients, mut packet_socket) = create_network(|| {
+        let protocol = i32::from((libc::ETH_P_IP as u16).to_be());
+        let packet_socket = Socket::new(libc::AF_PACKET.into(), libc::SOCK_RAW.into(), Some(protocol.into())).unwrap();
+        ([bind_client([192, 0, 2, 2].into())], packet_socket)
+    });
+    packet_socket.set_nonblocking(true).unwrap();
+    let mut server = attach_ports([192, 0, 2, 1].into(), &[7700]).unwrap().remove(0);
+    wait_until_bypassed(&mut server, &clients);
+    run_ip_commands("link set server address 02:00:00:00:00:99");
+    let (address, start, mut header) = (server.get_local_address(), Instant::now(), [0; 14]);
+    loop {
+        let bypassed_count = server.count_bypassed_datagrams();
+        while packet_socket.read(&mut header).is_ok() {}
+        check_echo(&mut server, address, &clients, 10);
+        packet_socket.read_exact(&mut header).unwrap();
+        if server.count_bypassed_datagrams() == bypassed_count + 2 && header[6..12] == [2, 0, 0, 0, 0, 0x99] {
+            break;
+        }
+        assert!(start.elapsed() < Duration::from_secs(2), "no frame with the new source address bypassed the kernel");
     }
 }
 

@@ -110,13 +110,12 @@ pub fn attach_xdp_sockets(kernel_sockets: Vec<BatchedUdpSocket>) -> Result<Vec<X
     let sockets = kernel_sockets.into_iter().zip(queue_sockets_by_port).enumerate();
     sockets
         .map(|(port_index, (kernel_socket, queue_sockets))| {
-            let next_hops = NextHopCache::start(interface.index, ip)
-                .map_err(XdpError::describe("query routes", "netlink access"))?;
+            let next_hops =
+                NextHopCache::start(&interface, ip).map_err(XdpError::describe("query routes", "netlink access"))?;
             Ok(XdpSocket::new(
                 kernel_socket,
                 queue_sockets,
                 get_send_queue_index(port_index),
-                interface.mac,
                 next_hops,
                 program.clone(),
             ))

@@ -1,4 +1,4 @@
-//! The link-layer address for each destination, from the kernel's routing and neighbor tables.
+//! The link-layer addresses of the interface and of each destination, from the kernel's link, routing and neighbor tables.
 //!
 //! Netlink calls can wait for a global kernel lock, so a thread of their own makes them. Until it answers, datagrams go
 //! through the kernel socket. One datagram per refresh goes there too, which makes the kernel resolve or confirm the
@@ -11,11 +11,14 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SendError, SyncSender};
 use std::time::{Duration, Instant};
 
 use netlink_packet_core::{Emitable, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload};
-use netlink_packet_route::RouteNetlinkMessage::{self, DelNeighbour, GetNeighbour, GetRoute, NewNeighbour, NewRoute};
+use netlink_packet_route::RouteNetlinkMessage::{
+    self, DelNeighbour, GetNeighbour, GetRoute, NewLink, NewNeighbour, NewRoute,
+};
 use netlink_packet_route::neighbour::{NeighbourAddress, NeighbourAttribute, NeighbourMessage};
 use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage, RouteType};
 use netlink_sys::Socket;
 
+use super::interface::Interface;
 use super::packet::MacAddress;
 
 const REFRESH_INTERVAL: Duration = Duration::from_secs(3);
@@ -43,12 +46,16 @@ enum Update {
     },
     /// The latest link-layer address of each neighbor that the kernel has reported.
     Neighbors(HashMap<IpAddr, Option<MacAddress>>),
-    /// A route has changed, or notifications were lost.
-    Routes,
+    /// A route or the interface has changed, or notifications were lost.
+    Routes {
+        /// `None` while no interface has the local IP address.
+        local_mac: Option<MacAddress>,
+    },
 }
 
 pub(super) struct NextHopCache {
     entries: HashMap<IpAddr, Entry, foldhash::fast::RandomState>,
+    local_mac: MacAddress,
     requests: SyncSender<IpAddr>,
     updates: Receiver<Update>,
     now: Instant,
@@ -56,11 +63,13 @@ pub(super) struct NextHopCache {
 
 impl NextHopCache {
     /// Starts the lookup thread, which ends with the cache.
-    pub fn start(interface_index: u32, local_ip: IpAddr) -> io::Result<Self> {
+    pub fn start(interface: &Interface, local_ip: IpAddr) -> io::Result<Self> {
+        let interface_index = interface.index;
         let (socket, notification_socket) = (Socket::new(libc::NETLINK_ROUTE)?, Socket::new(libc::NETLINK_ROUTE)?);
         notification_socket.bind_auto()?;
         notification_socket.set_nonblocking(true)?;
         notification_socket.add_membership(libc::RTNLGRP_NEIGH)?;
+        notification_socket.add_membership(libc::RTNLGRP_LINK)?;
         notification_socket.add_membership(if local_ip.is_ipv4() {
             libc::RTNLGRP_IPV4_ROUTE
         } else {
@@ -73,7 +82,7 @@ impl NextHopCache {
             loop {
                 if Instant::now() >= poll_time {
                     poll_time = Instant::now() + CHANGE_POLL_INTERVAL;
-                    read_changes(&notification_socket, interface_index)
+                    read_changes(&notification_socket, interface_index, local_ip)
                         .map_or(Ok(()), |update| update_sender.send(update))?;
                 }
                 match request_receiver.recv_timeout(poll_time.saturating_duration_since(Instant::now())) {
@@ -86,7 +95,7 @@ impl NextHopCache {
                 }
             }
         })?;
-        Ok(Self { entries: HashMap::default(), requests, updates, now: Instant::now() })
+        Ok(Self { entries: HashMap::default(), local_mac: interface.mac, requests, updates, now: Instant::now() })
     }
 
     /// Reads the clock, the finished lookups and the changes of the kernel's tables. Call it before each batch.
@@ -103,7 +112,10 @@ impl NextHopCache {
                         |next_hop: NextHop| macs.get(&next_hop.ip).is_none_or(|mac| *mac == Some(next_hop.mac));
                     self.entries.retain(|_, entry| entry.next_hop.is_none_or(is_current));
                 }
-                Update::Routes => self.entries.clear(),
+                Update::Routes { local_mac } => {
+                    self.local_mac = local_mac.unwrap_or(self.local_mac);
+                    self.entries.clear();
+                }
             }
         }
         if self.entries.len() > MAX_ENTRY_COUNT {
@@ -112,6 +124,10 @@ impl NextHopCache {
                 self.entries.clear();
             }
         }
+    }
+
+    pub fn get_local_mac(&self) -> MacAddress {
+        self.local_mac
     }
 
     /// Returns `None` if this datagram must go through the kernel.
@@ -129,17 +145,20 @@ impl NextHopCache {
 }
 
 /// Reads all queued notifications, and returns one update for them.
-fn read_changes(socket: &Socket, interface_index: u32) -> Option<Update> {
+fn read_changes(socket: &Socket, interface_index: u32, local_ip: IpAddr) -> Option<Update> {
+    let create_route_update =
+        || Update::Routes { local_mac: Interface::find(local_ip).ok().map(|interface| interface.mac) };
     let (mut macs, mut has_route_change) = (HashMap::new(), false);
     loop {
         let message = match socket.recv_from_full() {
             Ok((bytes, _)) => decode_message(&bytes),
             Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
-            Err(_) => return Some(Update::Routes),
+            Err(_) => return Some(create_route_update()),
         };
         let (neighbor, mac) = match &message {
             Some(NewNeighbour(neighbor)) => (neighbor, get_neighbor_mac(neighbor)),
             Some(DelNeighbour(neighbor)) => (neighbor, None),
+            Some(NewLink(link)) if link.header.index != interface_index => continue,
             _ => {
                 has_route_change = true;
                 continue;
@@ -152,7 +171,7 @@ fn read_changes(socket: &Socket, interface_index: u32) -> Option<Update> {
         });
         macs.extend(ip.filter(|_| neighbor.header.ifindex == interface_index).map(|ip| (ip, mac)));
     }
-    if has_route_change { Some(Update::Routes) } else { (!macs.is_empty()).then_some(Update::Neighbors(macs)) }
+    if has_route_change { Some(create_route_update()) } else { (!macs.is_empty()).then_some(Update::Neighbors(macs)) }
 }
 
 /// Returns `None` if the route does not lead through the interface, or its neighbor is not resolved.

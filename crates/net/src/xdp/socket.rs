@@ -8,7 +8,7 @@ use std::sync::Arc;
 use framelog_protocol::DatagramQueue;
 
 use super::next_hop::NextHopCache;
-use super::packet::{MacAddress, decode_packet, encode_packet};
+use super::packet::{decode_packet, encode_packet};
 use super::program::RedirectProgram;
 use super::queue::QueueSocket;
 use crate::{BatchedUdpSocket, DatagramSocket};
@@ -19,7 +19,6 @@ pub struct XdpSocket {
     kernel_datagrams: DatagramQueue,
     queue_sockets: Vec<QueueSocket>,
     send_queue_index: usize,
-    local_mac: MacAddress,
     next_hops: NextHopCache,
     bypassed_datagram_count: u64,
     _program: Arc<RedirectProgram>,
@@ -30,7 +29,6 @@ impl XdpSocket {
         kernel_socket: BatchedUdpSocket,
         queue_sockets: Vec<QueueSocket>,
         send_queue_index: usize,
-        local_mac: MacAddress,
         next_hops: NextHopCache,
         program: Arc<RedirectProgram>,
     ) -> Self {
@@ -39,7 +37,6 @@ impl XdpSocket {
             kernel_datagrams: DatagramQueue::default(),
             queue_sockets,
             send_queue_index,
-            local_mac,
             next_hops,
             bypassed_datagram_count: 0,
             _program: program,
@@ -69,7 +66,7 @@ impl DatagramSocket for XdpSocket {
 
     fn send(&mut self, datagrams: &DatagramQueue) -> usize {
         self.next_hops.update();
-        let source = (self.local_mac, self.get_local_address());
+        let source = (self.next_hops.get_local_mac(), self.get_local_address());
         let (socket, mut dropped_count) = (&mut self.queue_sockets[self.send_queue_index], 0);
         for (destination, payload) in datagrams.iter() {
             match self.next_hops.get_next_hop(destination.ip()) {
