@@ -39,7 +39,11 @@ That is the low end of the 4 to 12% that had been attributed to the stable prefi
 - **Clients of 96f8036** (real processes, one run): 18 of them played six matches through a kill, a second kill with a restart after 1 s, and a restart of all three servers without markers.
   All six completed, without a violation. The longest stall was 1.1 s, across the second without a majority.
 - **Seeds** 80000000 to 80000999 pass (simulated). From the heal to a confirmed frame took 0.39 s at the median and 2.1 s at p99.
-- **Open:** an earlier sweep of 600 seeds had two in which a spectator got the last frames 0.55 to 0.7 s late, after the only player had been kicked. The checker used to excuse that. Those seeds pass now, and the cause is not known.
+- **A stall that was none.** An earlier sweep of 600 seeds had two in which a spectator seemed to get the last frames 0.55 to 0.7 s late, after the only player had been kicked.
+  We suspected a leftover wait for receipts, or a commit length that did not reach the followers. Both guesses were wrong for the three cases that we traced (simulated, at `ba83ab39`).
+  In seed 80000534 the spectator had all 47 frames and the end's entry at 7.953 s, and played them at the tick rate until 8.295 s. Seeds 91000563 and 91002943 were alike.
+  The checker knew a last frame only by the frame limit or a requested end, so in an abandoned match it counted the playback as a wait. The deleted excuse for unacknowledged frames had probably hidden that.
+  The last wait now ends when the latest entry arrives, so an end that a server sends late still counts. The two original runs were not repeated on their commit.
 
 ## Structure
 
