@@ -49,3 +49,7 @@ So the unchanged script still fails. 400 stretches on four cores take 8 s, which
 - I blamed the marker for the cold start, because each server lists `/dev/shm`. A single server with a generated secret showed no difference, and the slow ones had not logged their first line.
 - One run with a generated secret took 35 s against 15 s for 96f8036, and looked like a second regression. That build had no LTO, and the alternating runs vary more than that.
 - All 21 `seats` scripts first failed at once. Their harness mounts a private `/dev/shm`, which hid a build that was stored there.
+
+## The epoch field
+
+`Upstream::epoch` is back, so the eight `edge` scripts need no adapted helper. Shipped clients still send the field, and decoding it takes as few lines as skipping it.

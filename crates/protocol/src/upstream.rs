@@ -22,7 +22,6 @@ const IS_LEAVING: u32 = 1 << 8;
 const HAS_WITNESS: u32 = 1 << 9;
 const HAS_FINISHED: u32 = 1 << 10;
 const HAS_FINAL_CHECKSUMS: u32 = 1 << 11;
-/// Only clients of earlier releases set it. Its field is skipped.
 const HAS_EPOCH: u32 = 1 << 12;
 const WANTS_RELAY: u32 = 1 << 13;
 const HAS_GAPS: u32 = 1 << 14;
@@ -107,6 +106,8 @@ pub struct Upstream<'a> {
     pub gaps: Option<GapReport<'a>>,
     /// The longest recent run of lost downstream datagrams, at most [`MAX_LOSS_RUN_LENGTH`].
     pub loss_run_length: u8,
+    /// Shipped clients send the highest epoch that they have seen. Servers ignore it, and this client sends 0.
+    pub epoch: u64,
     /// `ReplicaList::version` of the list that this replica last sent on this connection, or zero.
     pub replica_list_version: u8,
     /// How long after its due time a frame can close without freezing this client, in units of 2 ms.
@@ -192,6 +193,7 @@ impl<'a> Upstream<'a> {
             (self.inputs.is_some(), HAS_INPUTS),
             (self.checksums.is_some(), HAS_CHECKSUMS),
             (self.checksums.is_some_and(|batch| batch.is_final), HAS_FINAL_CHECKSUMS),
+            (self.epoch != 0, HAS_EPOCH),
             (self.path_response.is_some(), HAS_PATH_RESPONSE),
             (self.wants_relay, WANTS_RELAY),
             (self.wants_duplicates, WANTS_DUPLICATES),
@@ -217,6 +219,9 @@ impl<'a> Upstream<'a> {
         writer.write_varint(flags);
         writer.write_varint(self.acknowledged_length);
         writer.write_bytes(&[self.replica_list_version, self.wait_tolerance_2ms]);
+        if self.epoch != 0 {
+            writer.write_varint(self.epoch);
+        }
         if let Some(path_response) = self.path_response {
             writer.write_u32(path_response);
         }
@@ -276,10 +281,8 @@ impl<'a> Upstream<'a> {
             loss_run_length: (flags >> LOSS_RUN_LENGTH_SHIFT) as u8 & MAX_LOSS_RUN_LENGTH,
             replica_list_version: reader.read_u8()?,
             wait_tolerance_2ms: reader.read_u8()?,
-            path_response: {
-                reader.read_if(has_flag(HAS_EPOCH), Reader::read_varint::<u64>)?;
-                reader.read_if(has_flag(HAS_PATH_RESPONSE), Reader::read_u32)?
-            },
+            epoch: reader.read_if(has_flag(HAS_EPOCH), Reader::read_varint)?.unwrap_or(0),
+            path_response: reader.read_if(has_flag(HAS_PATH_RESPONSE), Reader::read_u32)?,
             witness: reader.read_if(has_flag(HAS_WITNESS), |reader| {
                 Ok(Witness { nonce: reader.read_u64()?, length: reader.read_varint()?, hash: reader.read_u64()? })
             })?,

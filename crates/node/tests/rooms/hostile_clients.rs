@@ -4,7 +4,7 @@ use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 
 use framelog_client::{Event, SeatSet, SessionConfig, SessionError, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse};
-use framelog_protocol::{Channel, Hello, HelloReply, Phase, Refusal, RoomId, SessionId, Transfer, Upstream, Writer};
+use framelog_protocol::{Channel, Hello, HelloReply, Phase, Refusal, RoomId, SessionId, Transfer, Upstream};
 use framelog_testkit::{SETTINGS, World};
 
 const HOSTILE_ADDRESS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::new(192, 0, 2, 200)), 9);
@@ -30,12 +30,9 @@ fn complete_handshake(world: &mut World, node_index: usize, hello: &Hello) -> Ch
 fn report_false_epochs(world: &mut World, duration_ms: u64, epoch_step: u64) {
     let mut channels = [0, 1, 2].map(|node_index| open_channel(world, node_index, 1));
     for step in 1..=duration_ms / 20 {
-        // As a client of release 96f8036 encodes it: the flags for `wants_entries` and an epoch, and three zero fields.
-        let mut message = vec![0x82, 0x20, 0, 0, 0];
-        message.write_varint(step * epoch_step);
-        assert_eq!(Upstream::decode(&message), Ok(Upstream { wants_entries: true, ..Upstream::default() }));
+        let message = Upstream { wants_entries: true, epoch: step * epoch_step, ..Upstream::default() };
         for (node_index, channel) in channels.iter_mut().enumerate() {
-            send_datagram(world, node_index, |buffer| _ = channel.seal(buffer, |buffer| buffer.write_bytes(&message)));
+            send_datagram(world, node_index, |buffer| _ = channel.seal(buffer, |buffer| message.encode(buffer)));
         }
         world.run_for_ms(20);
         if world.players[0].session.is_closed() {
