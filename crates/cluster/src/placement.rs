@@ -346,7 +346,9 @@ impl Planner<'_> {
             let class = if suitability == Suitability::Slow && !shares_zone { usable } else { suitability.max(usable) };
             ((class, shares_zone, suitability, utilization, tie_breaker), *candidate)
         };
-        let peers = self.copysets.peers.values().map(|peer| &peer.member);
+        // The peers include superseded boots. A room that named one would count a disk lost before its creation as damaged.
+        let peers =
+            self.copysets.peers.values().map(|peer| &peer.member).filter(|peer| !self.view.is_departed(peer.id));
         let best_peer = peers.filter(is_eligible).map(rate_candidate).min();
         // The whole view is scanned only if no peer will do.
         let best = best_peer.filter(|(rank, _)| rank.2 == Suitability::Available && !rank.1).or_else(|| {

@@ -374,3 +374,23 @@ fn two_servers_of_one_zone_create_rooms_just_after_the_loss_of_both_other_zones(
     network.run_for_ms(8000);
     assert_eq!(network.create_rooms(0, 20, 200), 20);
 }
+
+/// A room that names an earlier boot treats a disk that was replaced before its creation as damaged.
+#[test]
+fn new_rooms_name_the_newest_boot_of_an_unreachable_server() {
+    for (seed, running_ms) in (0..8).flat_map(|seed| [(seed, 1000), (seed, 4000)]) {
+        let mut network = Network::new(seed).with_servers(3);
+        network.stop_node(2);
+        network.start_node_with_empty_disk(2);
+        network.run_for_ms(running_ms);
+        let newest_id = network.nodes[2].member.id;
+        network.stop_node(2);
+        network.world.suspected_members.insert(newest_id);
+        network.run_for_ms(500);
+        assert_eq!(network.create_rooms(0, 20, 200), 20);
+        for room in network.world.rooms.values() {
+            let member = room.members.iter().find(|member| get_node_index(member) == 2).unwrap();
+            assert_eq!(member.id, newest_id, "seed = {seed}, running_ms = {running_ms}");
+        }
+    }
+}
