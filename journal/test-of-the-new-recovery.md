@@ -1,7 +1,7 @@
 # An independent test of the recovery with markers
 
 The question: do the [guarantees](../docs/guarantees.md) hold on real processes after witnesses gave way to the disk marker, commits became final,
-and drains stopped exiting on a timeout? The tester wrote none of that code. The answer: no history forked, but two sequences declared a match lost that 96f8036 continues.
+and drains stopped exiting on a timeout? The tester wrote none of that code. The answer: no history forked, but two sequences declared a match lost that 96f8036 continues. One of them is fixed.
 
 All figures are from real processes on one heavily loaded machine, so they say nothing about latency.
 
@@ -14,7 +14,7 @@ All figures are from real processes on one heavily loaded machine, so they say n
 | No crash erases a received frame, and reads are final | The replay against all sessions, and each API view against the earlier ones | Held, but see find 6 |
 | After process restarts any two complete disks resume, without players | Each live room answers 200 while one server stays down | Held, but see find 3 |
 | After reboots all three ids resume, two with their logs | The same with all running | Held |
-| One damaged disk loses no match | Any 410 or `RoomLost` | **Find 1** |
+| One damaged disk loses no match | Any 410 or `RoomLost` | **Find 1**, fixed |
 | A lost match ends explicitly, has a partial replay and blocks no drain | Scripted | Held, but see find 5 |
 | It runs again when the right disks return | Scripted and random | **Find 2** |
 | A return 0.5 s before the window's end keeps the seat, and one 1 s after it does not | The times of each session's packets | Find 4 |
@@ -44,6 +44,7 @@ These 24 runs had 2,026 rooms, 11,686 sessions, 5.7 million compared frames, 744
 Seeds 9117 and 9118 had large frames, and WALs larger than one segment.
 
 Six more runs on d2c59c71 (seeds 9131 to 9136: kills, power losses, stops, old disks, a wrong volume and the upgrade; 421 rooms) showed only finds 6 and 7.
+Five on cad780e5 (9120 again, and 9141 to 9144: old disks, a deploy, power losses and kills; 303 rooms) had no violation.
 
 ## Finds
 
@@ -59,6 +60,7 @@ Six more runs on d2c59c71 (seeds 9131 to 9136: kills, power losses, stops, old d
    | An empty disk, about 15 or 43 s before | 0 of 8 | |
 
    Placement named a superseded boot of the cut-off server, which it remembers for 8 s. The present disk does not cover that boot, so it counted as a second damaged one.
+   Fixed in cad780e5: none of 18 repetitions lost its match afterwards.
 2. **The right disks can count as outdated.** After a power loss of all three, servers 1 and 2 start on old copies while 3 is down, and then get their right disks.
    The copies' markers list those disks' last boots, so both are outdated and every live match is lost, although nothing was committed in between. One such server suffices
    if another disk is empty. Deleting the markers and restarting revives the rooms. On 96f8036 a match with connected players goes on.
