@@ -53,3 +53,17 @@ So the unchanged script still fails. 400 stretches on four cores take 8 s, which
 ## The epoch field
 
 `Upstream::epoch` is back, so the eight `edge` scripts need no adapted helper. Shipped clients still send the field, and decoding it takes as few lines as skipping it.
+
+## The cold start, again
+
+400 servers on four CPUs, with other tests on the machine's remaining CPUs, and a release build without LTO. The limit is 20 s.
+
+| Build | Secret | First ten keyed rooms |
+|---|---|---|
+| 96f8036, with LTO | Passphrase | After 11 s |
+| cad780e5 | Passphrase | One run exceeded the memory limit of 9 GB, and one had none after 60 s |
+| cad780e5 | Generated | After 30 and 28 s |
+| cad780e5, with 2 MiB for Argon2id | Passphrase | None after 29 s, when the run was stopped |
+
+I expected Argon2id to be the whole cause. It explains the memory, 400 times 19 MiB at once, but not the delay, so its cost stays. The refusals were `at_capacity` and `timeout`.
+Admission by measured CPU cost cannot refuse a node that leads no room. The builds differ in LTO, and the cause is undiagnosed.
