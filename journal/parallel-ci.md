@@ -29,3 +29,8 @@ The lanes at idle priority ended last, because they get only the CPU time that t
 - nextest printed failures only at the end, which hid the cause of one for ten minutes.
 
 **What it found at once.** A drain waited for reports on the players of an ended room, which no voter sends. Two drains then left the room without a majority. Only an ignored test covered that.
+
+**The disk is shared too.** A second run took 759 s, and failed the promise check. Two separate clusters stalled for up to 374 ms in the same third of a second, without a fault, 30 s after the build had ended.
+That is when the kernel writes back the build's files, so a delayed `fdatasync` is the likely cause; it was not traced. Idle priority does not separate disk traffic.
+The promise check and two more tests of the 300 ms limit now run last, after a `sync`, and are unchanged. That makes CI about 19 minutes (extrapolated), over its target.
+Running the promise cases as separate tests on the idle CPUs should bring it back to about 14.
