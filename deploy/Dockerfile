@@ -3,11 +3,17 @@
 FROM rust:1-bookworm AS build
 WORKDIR /source
 COPY . .
-RUN cargo build --release --locked -p framelog --no-default-features && strip target/release/framelog
+# The profile-guided build plays 200 rooms for 20 s, on three cores or more. Under emulation, pass --build-arg PGO=0.
+ARG PGO=1
+RUN if [ "$PGO" = 1 ]; then rustup component add llvm-tools && lab/build-with-pgo server && cp target/pgo/server/framelog /; \
+    else cargo build --release --locked -p framelog --no-default-features && cp target/release/framelog /; fi \
+    && strip /framelog
 
 FROM debian:bookworm-slim
 RUN useradd --uid 10001 framelog && install -d -o framelog /var/lib/framelog
-COPY --from=build /source/target/release/framelog /usr/local/bin/framelog
+# The base image has no certificates, without which HTTPS to an object store or a webhook fails.
+COPY --from=build /etc/ssl/certs/ca-certificates.crt /etc/ssl/certs/
+COPY --from=build /framelog /usr/local/bin/framelog
 USER 10001
 ENV FRAMELOG_DATA_DIRECTORY=/var/lib/framelog FRAMELOG_LISTEN=0.0.0.0:7700 FRAMELOG_LOG_FORMAT=json
 VOLUME /var/lib/framelog

@@ -1,4 +1,4 @@
-# Prometheus alert rules for servers scraped as job "framelog". docs/operations.md says what to do for each.
+# Prometheus alert rules for servers scraped as job "framelog". docs/operate/runbook.md says what to do for each.
 # They work with scrape and evaluation intervals of up to a minute: each range holds two samples even if a scrape fails.
 # `increase` misses what a counter had at its first scrape, so the rules on rare events also match a new series.
 groups:
@@ -14,6 +14,11 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations: { summary: "Prometheus has no target in the job framelog." }
+      - alert: FramelogRegistryDown
+        expr: framelog_registry_has_leader == 0
+        for: 1m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} reaches no leader of the registry, so it creates no rooms." }
       - alert: FramelogRoomsPaused
         expr: framelog_paused_rooms > 0
         for: 30s
@@ -33,7 +38,12 @@ groups:
           increase(framelog_lost_rooms_total[15m]) > 0
           or (framelog_lost_rooms_total > 0 unless framelog_lost_rooms_total offset 15m)
         labels: { severity: critical }
-        annotations: { summary: "A match of {{ $labels.instance }} is lost, because too few disks have its log." }
+        annotations: { summary: "{{ $labels.instance }} has found a match that is lost with its disks." }
+      - alert: FramelogRoomsUnreachable
+        expr: framelog_unreachable_rooms > 0
+        for: 4m
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} has found live rooms that only stopped servers can have." }
       - alert: FramelogNoDiskMarker
         expr: framelog_disk_marker == 0
         for: 2m
@@ -49,6 +59,20 @@ groups:
         for: 2m
         labels: { severity: critical }
         annotations: { summary: "Over 1% of room creations are refused." }
+      - alert: FramelogPlayersMissInputs
+        # A player is counted every 5 s, so a rate of 1 is five players.
+        expr: >-
+          sum by (instance) (rate(framelog_player_missed_input_ratio_count[3m]))
+          - sum by (instance) (rate(framelog_player_missed_input_ratio_bucket{le="0.1"}[3m]))
+          > clamp_min(0.02 * sum by (instance) (rate(framelog_player_missed_input_ratio_count[3m])), 1)
+        for: 3m
+        labels: { severity: warning }
+        annotations: { summary: "Over 2% of the players on {{ $labels.instance }} miss over 10% of their inputs." }
+      - alert: FramelogExportFailing
+        expr: framelog_export_failures > 0
+        for: 5m
+        labels: { severity: warning }
+        annotations: { summary: "{{ $labels.instance }} cannot upload replays, so they fill its disk." }
       - alert: FramelogEventLoopBusy
         # After a failed scrape, `rate` does not extrapolate to the end of its range, and is too low.
         expr: avg_over_time(irate(framelog_turn_duration_seconds_sum[3m])[3m:1m]) > 0.65
@@ -64,9 +88,15 @@ groups:
         labels: { severity: warning }
         annotations: { summary: "The disk of {{ $labels.instance }} is almost full." }
       - alert: FramelogCertificateExpiring
-        expr: (framelog_gateway_certificate_expiry_seconds > 0) - time() < 2 * 86400
+        expr: >-
+          (framelog_gateway_certificate_expiry_seconds > 0) - time() < 2 * 86400
+          or (framelog_api_certificate_expiry_seconds > 0) - time() < 2 * 86400
         labels: { severity: critical }
-        annotations: { summary: "The gateway certificate of {{ $labels.instance }} expires within two days, or has expired." }
+        annotations: { summary: "A certificate of {{ $labels.instance }} expires within two days, or has expired." }
+      - alert: FramelogReloadFailed
+        expr: framelog_reload_failed > 0
+        labels: { severity: critical }
+        annotations: { summary: "{{ $labels.instance }} still uses its old keys, secrets and certificates." }
       - alert: FramelogWalQuarantined
         expr: framelog_wal_quarantined_bytes > 0
         for: 2m

@@ -1,12 +1,11 @@
-//! What framelog's rooms cost in user time, traffic and memory, from the servers' metrics.
+//! What framelog's rooms cost in traffic and memory, from the servers' metrics.
 
 use std::collections::HashMap;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
 
-use crate::cpu_time::CpuUsage;
-use crate::relay::{SEAT_COUNT, TICK_HZ};
+use crate::relay::TICK_HZ;
 
 /// Each metric, summed over the threads of all servers.
 pub struct MetricsSample {
@@ -36,8 +35,6 @@ impl MetricsSample {
 /// A room-frame is one frame of one room, with its four players and three replicas. Bytes are payloads.
 #[derive(Clone, Copy, Debug)]
 pub struct Costs {
-    pub user_us_per_room_frame: f64,
-    pub total_us_per_room_frame: f64,
     pub player_datagrams_per_room_frame: f64,
     pub player_bytes_per_room_frame: f64,
     pub upstream_bytes_per_room_frame: f64,
@@ -48,13 +45,11 @@ pub struct Costs {
     pub peers_per_thread: f64,
     /// The largest server's.
     pub resident_mib: f64,
-    pub generator_us_per_player_frame: f64,
 }
 
 impl Costs {
     pub fn compute(
         [start, end]: [&MetricsSample; 2],
-        usage: &CpuUsage,
         room_count: f64,
         thread_count: usize,
         resident_bytes: u64,
@@ -62,10 +57,7 @@ impl Costs {
         let room_frames_per_s = room_count * TICK_HZ as f64;
         let room_frame_count = room_frames_per_s * (end.instant - start.instant).as_secs_f64();
         let get_count = |name| anyhow::Ok((end.get_sum(name)? - start.get_sum(name)?) / room_frame_count);
-        let get_time_us = |core_count: f64| 1e6 * core_count / room_frames_per_s;
         Ok(Self {
-            user_us_per_room_frame: get_time_us(usage.user_cores),
-            total_us_per_room_frame: get_time_us(usage.get_total_cores()),
             player_datagrams_per_room_frame: get_count("client_sent_datagrams_total")?,
             player_bytes_per_room_frame: get_count("client_sent_bytes_total")?,
             upstream_bytes_per_room_frame: get_count("client_received_bytes_total")?,
@@ -74,7 +66,6 @@ impl Costs {
             wal_bytes_per_room_frame: get_count("wal_written_bytes_total")?,
             peers_per_thread: end.get_sum("peers")? / thread_count as f64,
             resident_mib: resident_bytes as f64 / f64::from(1 << 20),
-            generator_us_per_player_frame: get_time_us(usage.generator_cores) / SEAT_COUNT as f64,
         })
     }
 }

@@ -24,6 +24,8 @@ pub struct CpuUsage {
     pub disk_cores: f64,
     /// The busy share of the players' cores. It does not count as the servers' cost.
     pub player_utilization: f64,
+    /// The same for the switch's cores.
+    pub switch_utilization: f64,
     /// All processes of the load generator.
     pub generator_cores: f64,
     /// The time for which the hypervisor withheld any core of the machine.
@@ -105,6 +107,7 @@ fn read_cpu_time_s(columns: &[usize], is_selected: impl Fn(&str) -> bool) -> f64
 
 pub struct CpuSample {
     mean_player_idle_s: f64,
+    mean_switch_idle_s: f64,
     disk_idle_s: f64,
     stolen_s: f64,
     server_user_s: f64,
@@ -115,15 +118,19 @@ pub struct CpuSample {
 impl CpuSample {
     pub fn take(server_pids: &[u32], receive_pids: &[u32], generator_pids: &[u32], cpus: &CpuAssignment) -> Self {
         let disk_pids = find_tasks(&DISK_THREAD_PREFIXES);
-        let is_player_cpu = |name: &str| cpus.players.iter().any(|cpu| name == format!("cpu{cpu}"));
+        let read_mean_idle_s = |cpus: &[usize]| {
+            read_cpu_time_s(&IDLE_COLUMNS, |name| cpus.iter().any(|cpu| name == format!("cpu{cpu}")))
+                / cpus.len() as f64
+        };
         Self {
             instant: Instant::now(),
             times_ns: [server_pids, receive_pids, &disk_pids, generator_pids].map(read_thread_times_ns),
             server_user_s: server_pids.iter().filter_map(|&pid| read_process_field(pid, USER_TIME_FIELD)).sum::<u64>()
                 as f64
                 / 100.0,
-            mean_player_idle_s: read_cpu_time_s(&IDLE_COLUMNS, is_player_cpu) / cpus.players.len() as f64,
-            disk_idle_s: read_cpu_time_s(&IDLE_COLUMNS, |name| name == format!("cpu{}", cpus.disk)),
+            mean_player_idle_s: read_mean_idle_s(&cpus.players),
+            mean_switch_idle_s: read_mean_idle_s(&cpus.switch),
+            disk_idle_s: read_mean_idle_s(&[cpus.disk]),
             stolen_s: read_cpu_time_s(&STEAL_COLUMNS, |name| name == "cpu"),
         }
     }
@@ -142,6 +149,7 @@ impl CpuSample {
             generator_cores,
             disk_cores: disk_cores + (1.0 - (self.disk_idle_s - start.disk_idle_s) / duration_s).max(0.0),
             player_utilization: 1.0 - (self.mean_player_idle_s - start.mean_player_idle_s) / duration_s,
+            switch_utilization: (1.0 - (self.mean_switch_idle_s - start.mean_switch_idle_s) / duration_s).max(0.0),
             stolen_cores: (self.stolen_s - start.stolen_s) / duration_s,
         }
     }

@@ -15,20 +15,23 @@ pub enum Contender {
     Enet,
     Renet,
     RenetTuned,
+    Floor,
     Framelog,
     EchoXdp,
+    FloorXdp,
     FramelogXdp,
 }
 
 impl Contender {
     pub fn uses_xdp(self) -> bool {
-        matches!(self, Self::EchoXdp | Self::FramelogXdp)
+        matches!(self, Self::EchoXdp | Self::FloorXdp | Self::FramelogXdp)
     }
 
     /// Returns `None` for framelog.
     pub fn get_transport(self) -> Option<Transport> {
         match self {
             Self::Echo | Self::EchoXdp => Some(Transport::Echo),
+            Self::Floor | Self::FloorXdp => Some(Transport::Floor),
             Self::Enet => Some(Transport::Enet),
             Self::Renet => Some(Transport::Renet { is_tuned: false }),
             Self::RenetTuned => Some(Transport::Renet { is_tuned: true }),
@@ -46,6 +49,8 @@ pub enum Variant {
     Pairs,
     /// Inputs are analog sticks, which change on most frames.
     Analog,
+    /// 95% of the rooms have light players, which check every entry but run no game.
+    Light,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,6 +77,8 @@ impl ClusterSize {
 pub struct Entry {
     /// The entry's text, without the load.
     pub name: String,
+    /// The name of one of the binaries of `--baseline`, which then provides the servers and their players.
+    pub baseline: Option<String>,
     pub contender: Contender,
     pub variants: Vec<Variant>,
     pub cluster_size: Option<ClusterSize>,
@@ -80,24 +87,28 @@ pub struct Entry {
 }
 
 impl Entry {
-    /// Parses `CONTENDER[+VARIANT]...[@SERVERSxTHREADS][=ROOMS]`.
+    /// Parses `[BASELINE:]CONTENDER[+VARIANT]...[@SERVERSxTHREADS][=ROOMS]`.
     pub fn parse(text: &str) -> Result<Self, String> {
         let (name, room_count) = split_suffix(text, '=');
         let (words, cluster_size) = split_suffix(name, '@');
+        let (baseline, words) = words.split_once(':').map_or((None, words), |(name, words)| (Some(name), words));
         let mut words = words.split('+');
         let contender: Contender = parse_name(words.next().unwrap_or_default())?;
         let variants = words.map(parse_name).collect::<Result<Vec<_>, _>>()?;
-        if contender.get_transport().is_some() && !variants.is_empty() {
-            return Err("only framelog has variants".into());
+        if contender.get_transport().is_some() && (!variants.is_empty() || baseline.is_some()) {
+            return Err("only framelog has variants and baselines".into());
         }
-        if variants.contains(&Variant::EveryFrame) && variants.len() > 1 {
-            return Err("every-frame excludes the other variants".into());
+        if variants.contains(&Variant::EveryFrame)
+            && (variants.contains(&Variant::Pairs) || variants.contains(&Variant::Analog))
+        {
+            return Err("every-frame excludes pairs and analog".into());
         }
         let size_error =
             format!("expected 3 to {MAX_SERVER_COUNT} servers of 1 to {MAX_THREAD_COUNT} threads, as in @16x1");
         let room_count = room_count.map(str::parse::<NonZero<usize>>).transpose();
         Ok(Self {
             name: name.to_owned(),
+            baseline: baseline.map(str::to_owned),
             contender,
             variants,
             cluster_size: cluster_size.map(|text| ClusterSize::parse(text).ok_or(size_error)).transpose()?,
@@ -129,7 +140,10 @@ mod tests {
         assert_eq!((entry.contender, entry.variants), (Contender::FramelogXdp, vec![Variant::Pairs, Variant::Analog]));
         assert_eq!(entry.cluster_size, Some(ClusterSize { server_count: 16, thread_count: 2 }));
         assert_eq!((&*entry.name, entry.rooms_per_thread), ("framelog-xdp+pairs+analog@16x2", Some(300)));
-        for text in ["", "enet+pairs", "framelog+pairs+every-frame", "framelog@2x1", "framelog@3", "framelog=0"] {
+        assert_eq!(Entry::parse("old:framelog+analog=300").unwrap().baseline.as_deref(), Some("old"));
+        for text in
+            ["", "old:enet", "enet+pairs", "framelog+pairs+every-frame", "framelog@2x1", "framelog@3", "framelog=0"]
+        {
             assert!(Entry::parse(text).is_err(), "{text}");
         }
     }

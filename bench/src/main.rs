@@ -6,6 +6,7 @@ mod cpu_time;
 mod entry;
 mod measurement;
 mod paths;
+mod profile;
 mod relay;
 mod rig;
 mod table;

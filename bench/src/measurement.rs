@@ -2,7 +2,7 @@
 
 use std::fs::{self, File};
 use std::net::SocketAddr;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::{Command, ExitStatus, Stdio};
 use std::time::{Duration, Instant};
 
@@ -13,8 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::costs::{Costs, MetricsSample};
 use crate::cpu_time::{CpuSample, CpuUsage, list_process_and_children};
 use crate::entry::{ClusterSize, Contender, Entry, Variant};
-use crate::relay::{PlayersJob, ServerJob, TICK_HZ, Transport};
-use crate::rig::{CpuAssignment, Host, Rig, RigKind};
+use crate::profile::start_profiler;
+use crate::relay::{PlayersJob, SEAT_COUNT, ServerJob, TICK_HZ, Transport};
+use crate::rig::{CpuAssignment, Host, PLAYER_NETWORK, Rig, RigKind, SwitchCounts, SwitchedNetwork};
 
 /// As in scenario.toml.
 pub const WARMUP: Duration = Duration::from_secs(4);
@@ -33,6 +34,7 @@ pub struct Setup {
     pub size: ClusterSize,
     pub duration_s: u64,
     pub framelog_path: PathBuf,
+    pub load_generator_path: PathBuf,
     pub profile_path: Option<PathBuf>,
 }
 
@@ -43,6 +45,7 @@ pub struct Quality {
     pub served_room_count: f64,
     pub is_correct: bool,
     /// From sampling an input to receiving its frame, less the emulated round trip.
+    pub added_latency_p50_ms: f64,
     pub added_latency_p99_ms: f64,
     /// The same over the frames that the contender never defers. With deferral, those in which a roommate's input changed.
     pub undeferred_latency_p99_ms: f64,
@@ -69,11 +72,18 @@ impl Quality {
 pub struct Measurement {
     pub usage: CpuUsage,
     pub quality: Quality,
+    /// The share of the servers' packets that the switch queued for a full ring.
+    pub queued_share: f64,
     /// `None` for the relays.
     pub costs: Option<Costs>,
 }
 
 impl Measurement {
+    /// Returns the CPU time for one room-frame that `core_count` busy cores stand for.
+    pub fn get_time_us(&self, core_count: f64) -> f64 {
+        1e6 * core_count / (self.quality.served_room_count * TICK_HZ as f64)
+    }
+
     pub fn get_rooms_per_core(&self) -> f64 {
         self.quality.served_room_count / self.usage.get_total_cores()
     }
@@ -89,27 +99,38 @@ struct Run<'a> {
 }
 
 pub fn measure_entry(setup: &Setup, rooms_per_thread: usize, seed: u64) -> Result<Measurement> {
-    let rig = Rig::create(setup.rig_kind, setup.size)?;
+    let rig = Rig::create(setup.rig_kind, &setup.cpus)?;
     let directory = ScratchDirectory::create()?;
     let run = Run { setup, rig, directory, contender: setup.entry.contender, rooms_per_thread, seed };
     let mut servers = (0..setup.size.server_count).map(|index| run.start_server(index)).collect::<Result<Vec<_>>>()?;
     run.wait_for_servers(&mut servers)?;
-    let receive_pids = run.rig.pin_receive_threads(&setup.cpus)?;
     let server_pids: Vec<u32> = servers.iter().map(ChildProcess::get_pid).collect();
+    let mut receive_pids = Vec::new();
+    if let Some(network) = &run.rig.network {
+        let packets_per_s = usize::from(setup.size.thread_count) * rooms_per_thread * SEAT_COUNT * TICK_HZ as usize;
+        for (index, &pid) in server_pids.iter().enumerate() {
+            network.configure_polling(index, pid, run.contender.uses_xdp(), packets_per_s)?;
+        }
+        receive_pids = network.pin_receive_threads()?;
+    }
 
     let mut players = run.spawn_logged(run.build_players_command()?, "players", &setup.cpus.players)?;
     sleep_interruptibly(WARMUP + START_MARGIN)?;
     let window = Duration::from_secs(setup.duration_s) - START_MARGIN;
-    let profiler = setup
-        .profile_path
-        .as_deref()
-        .map(|path| start_profiler(path, setup.cpus.list_first_server_cpus(), window))
-        .transpose()?;
+    let profiler =
+        setup.profile_path.as_deref().map(|path| start_profiler(path, &setup.cpus.servers[0], window)).transpose()?;
     let generator_pids = list_process_and_children(players.get_pid());
     let take_cpu_sample = || CpuSample::take(&server_pids, &receive_pids, &generator_pids, &setup.cpus);
-    let (start_metrics, start) = (run.fetch_metrics()?, take_cpu_sample());
+    let (start_metrics, start_counts, start) = (run.fetch_metrics()?, run.count_packets()?, take_cpu_sample());
     sleep_interruptibly(window)?;
-    let (usage, end_metrics) = (take_cpu_sample().get_usage_since(&start), run.fetch_metrics()?);
+    let (mut usage, end_metrics) = (take_cpu_sample().get_usage_since(&start), run.fetch_metrics()?);
+    let queued_share = run.count_packets()?.get_queued_share_since(start_counts);
+    // The disk's threads serve the whole machine, so a server that does not write to it is not charged for them.
+    if !matches!(run.contender.get_transport(), None | Some(Transport::Floor))
+        || rustix::fs::statfs(run.directory.get_path())?.f_type == libc::TMPFS_MAGIC
+    {
+        usage.disk_cores = 0.0;
+    }
     let resident_bytes =
         servers.iter().filter_map(|server| Some(server.read_usage()?.resident_bytes)).fold(0, u64::max);
     profiler.map(|mut profiler| wait_for_exit(&mut profiler)).transpose()?;
@@ -119,20 +140,18 @@ pub fn measure_entry(setup: &Setup, rooms_per_thread: usize, seed: u64) -> Resul
     run.check_servers(&mut servers)?;
     let quality = run.read_quality().with_context(|| run.read_log("players"))?;
     let costs = start_metrics.zip(end_metrics).map(|(start, end)| {
-        Costs::compute(
-            [&start, &end],
-            &usage,
-            quality.served_room_count,
-            setup.size.count_all_threads(),
-            resident_bytes,
-        )
+        Costs::compute([&start, &end], quality.served_room_count, setup.size.count_all_threads(), resident_bytes)
     });
-    Ok(Measurement { usage, quality, costs: costs.transpose()? })
+    Ok(Measurement { usage, quality, queued_share, costs: costs.transpose()? })
 }
 
 impl Run<'_> {
     fn get_path(&self, name: &str) -> PathBuf {
         self.directory.get_path().join(name)
+    }
+
+    fn count_packets(&self) -> Result<SwitchCounts> {
+        self.rig.network.as_ref().map_or(Ok(SwitchCounts::default()), SwitchedNetwork::count_packets)
     }
 
     fn read_log(&self, name: &str) -> String {
@@ -153,7 +172,11 @@ impl Run<'_> {
     }
 
     fn build_framelog_command(&self, host: Host, subcommand: &str) -> Command {
-        let mut command = self.rig.build_command(host, &self.setup.framelog_path);
+        let program = match host {
+            Host::Players => &self.setup.load_generator_path,
+            Host::Server(_) => &self.setup.framelog_path,
+        };
+        let mut command = self.rig.build_command(host, program);
         command.arg(subcommand).env("FRAMELOG_API_KEY", API_KEY);
         command.env("FRAMELOG_CLUSTER_SECRET", "cluster-secret-of-the-benchmark");
         command
@@ -172,6 +195,8 @@ impl Run<'_> {
             thread_count: self.setup.size.thread_count.into(),
             rooms_per_thread: self.rooms_per_thread,
             uses_xdp: self.contender.uses_xdp(),
+            server_ips: (0..self.setup.size.server_count).map(|index| self.rig.get_server_ip(index)).collect(),
+            data_path: self.get_path(&format!("server-{index}")),
         }
     }
 
@@ -247,12 +272,18 @@ impl Run<'_> {
     fn build_players_command(&self) -> Result<Command> {
         let (setup, report_path) = (self.setup, self.get_path("report.json"));
         let room_count = setup.size.count_all_threads() * self.rooms_per_thread;
-        // One core stays free for the load generator's other threads.
-        let shard_count = (setup.cpus.players.len() - 1).min(room_count.div_ceil(100));
+        let shard_count = setup.cpus.players.len().min(room_count.div_ceil(100));
         if let Some(transport) = self.contender.get_transport() {
             let servers =
                 (0..self.setup.size.server_count).map(|index| self.build_server_job(index, transport)).collect();
-            let job = PlayersJob { servers, shard_count, duration_s: setup.duration_s, seed: self.seed, report_path };
+            let job = PlayersJob {
+                servers,
+                shard_count,
+                player_network: self.rig.network.is_some().then(|| PLAYER_NETWORK.into()),
+                duration_s: setup.duration_s,
+                seed: self.seed,
+                report_path,
+            };
             return self.build_relay_command(Host::Players, "relay-players", &job);
         }
         let values = [
@@ -267,6 +298,9 @@ impl Run<'_> {
             .arg(self.get_path("scenario.toml"))
             .args(["--api", &self.join_addresses(7900), "--report"])
             .arg(report_path);
+        if setup.rig_kind == RigKind::Switched && setup.entry.variants.contains(&Variant::Light) {
+            command.args(["--player-network", PLAYER_NETWORK]);
+        }
         Ok(command)
     }
 
@@ -285,6 +319,7 @@ impl Run<'_> {
             served_room_count: get_metric("delivered_frames")?
                 / crate::relay::get_room_deliveries(self.setup.duration_s),
             is_correct: report["passed"] == true && report["violation_count"] == 0,
+            added_latency_p50_ms: get_metric("probe_latency_p50_ms")? - SCENARIO_RTT_MS,
             added_latency_p99_ms: get_metric("probe_latency_p99_ms")? - SCENARIO_RTT_MS,
             missed_share: get_metric("probe_missed_share_max")?,
             tick_lateness_p99_ms: get_metric("tick_lateness_p99_ms")?,
@@ -300,21 +335,11 @@ pub fn build_scenario(values: &[(&str, u64)], variants: &[Variant]) -> String {
     };
     let apply_variant = |scenario: String, variant: &Variant| match variant {
         Variant::EveryFrame => scenario.replace("input_changes_per_s = 10\n", "input_changes_per_s = 600\n"),
+        Variant::Light => scenario.replace("[rooms]", "[rooms]\nlight_fraction = 0.95"),
         Variant::Pairs => scenario.replace("[[room_classes]]", "[[room_classes]]\nframes_per_datagram = 2"),
         Variant::Analog => scenario.replace("[[room_classes]]", "[[room_classes]]\ninput_model = 'analog_stick'"),
     };
     variants.iter().fold(SCENARIO.lines().map(replace_value).collect(), apply_variant)
-}
-
-fn start_profiler(path: &Path, cpus: Vec<usize>, duration: Duration) -> Result<ChildProcess> {
-    let cpu_list = cpus.iter().map(usize::to_string).collect::<Vec<_>>().join(",");
-    let mut command = Command::new("perf");
-    command.args(["record", "-q", "-g", "-C", &cpu_list, "-o"]).arg(path).args([
-        "--",
-        "sleep",
-        &duration.as_secs().to_string(),
-    ]);
-    ChildProcess::spawn(command, &[]).context("cannot start perf")
 }
 
 pub fn sleep_interruptibly(duration: Duration) -> Result<()> {

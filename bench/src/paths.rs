@@ -46,7 +46,7 @@ pub fn measure_paths(arguments: &Arguments) -> Result<()> {
     let size = ClusterSize { server_count: SERVER_COUNT, thread_count: arguments.threads };
     let mut cpus = CpuAssignment::from_allowed_cpus(size, RigKind::Loopback)?;
     // The probes get a core of their own, so that their times do not include waiting for the load.
-    pin_thread(None, cpus.players.pop().expect("the players have at least two cores"))?;
+    pin_thread(None, &cpus.players.split_off(cpus.players.len() - 1))?;
     let mut cluster = LocalCluster::start(ClusterOptions {
         thread_count: arguments.threads,
         server_cpus: cpus.servers,

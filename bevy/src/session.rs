@@ -2,7 +2,7 @@
 
 use bevy::prelude::*;
 use bevy_ggrs::{AdvanceWorld, Checksum, ConfirmedFrameCount, LoadWorld, RollbackFrameCount, SaveWorld};
-use framelog_client::{AdvanceReport, ConfigError, Request, RequestSource, SessionConfig, UdpSession};
+use framelog_client::{AdvanceReport, ConfigError, Request, RequestSource, RoomSettings, SessionConfig, UdpSession};
 
 use crate::{RollbackInputs, SessionEvent};
 
@@ -40,18 +40,24 @@ pub struct FramelogSession {
 impl FramelogSession {
     /// Starts joining, without blocking.
     pub fn connect(token: &str, config: SessionConfig) -> Result<Self, ConnectError> {
+        Self::create(config, || UdpSession::connect(token, config))
+    }
+
+    /// Starts a match of all seats without a server; see [`UdpSession::new_local`].
+    pub fn new_local(settings: RoomSettings, metadata: &str, config: SessionConfig) -> Result<Self, ConnectError> {
+        Self::create(config, || Ok(UdpSession::new_local(settings, metadata, config)?))
+    }
+
+    fn create(
+        config: SessionConfig,
+        create_session: impl FnOnce() -> Result<UdpSession, framelog_client::ConnectError>,
+    ) -> Result<Self, ConnectError> {
         let (value, maximum) = (config.prediction_window_frames, MAX_PREDICTION_WINDOW_FRAMES);
         if value > maximum {
             return Err(ConfigError { field: "prediction_window_frames", value, minimum: 0, maximum }.into());
         }
         let slots = vec![SavedState::default(); config.get_slot_count()];
-        Ok(Self {
-            session: UdpSession::connect(token, config)?,
-            slots,
-            oldest_loadable_frame: 0,
-            report: default(),
-            is_set_up: false,
-        })
+        Ok(Self { session: create_session()?, slots, oldest_loadable_frame: 0, report: default(), is_set_up: false })
     }
 
     /// Returns what the session did in this rendered frame.

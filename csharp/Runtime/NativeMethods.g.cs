@@ -85,11 +85,41 @@ namespace Framelog
         internal static extern Status framelog_session_handle_lookup_result(NativeSession* session, byte* host, byte* addresses);
 
         /// <summary>
+        ///  Returns for how long the server at `destination` has owed an answer to a session from `framelog_session_create`, or
+        ///  `FRAMELOG_STATUS_EMPTY` if the session no longer uses that server. A transport that has another socket or protocol
+        ///  should also send on that after a few hundred milliseconds.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "framelog_session_get_silence", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status framelog_session_get_silence(NativeSession* session, byte* destination, uint* silence_ms);
+
+        /// <summary>
         ///  Makes a session from `framelog_session_create` send only to each server's primary address, which is that of IPv4 if
         ///  it has one. It is for a transport that uses the address only to choose a gateway.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "framelog_session_disable_address_racing", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Status framelog_session_disable_address_racing(NativeSession* session);
+
+        /// <summary>
+        ///  Makes a session from `framelog_session_connect` also send each datagram from `socket`: the descriptor or handle of a
+        ///  UDP socket that the game has bound to another network, such as cellular beside Wi-Fi. The session keeps a duplicate
+        ///  and makes it non-blocking, so close yours. -1 removes the second path.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "framelog_session_set_second_path", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status framelog_session_set_second_path(NativeSession* session, long socket);
+
+        /// <summary>
+        ///  Keeps a copy of the serialized `state` after `frame` for as long as a desync can name that frame. Call it with each
+        ///  `framelog_session_report_checksum`. In a replay or a synctest it does nothing.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "framelog_session_retain_state", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status framelog_session_retain_state(NativeSession* session, uint frame, byte* state, nuint byte_count);
+
+        /// <summary>
+        ///  Returns the file for `framelog desync diff` after `FRAMELOG_EVENT_KIND_DESYNC`, or `FRAMELOG_STATUS_EMPTY` while the
+        ///  game has not retained the state of that frame.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "framelog_session_create_desync_dump", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status framelog_session_create_desync_dump(NativeSession* session, NativeBytes* file);
 
         /// <summary>
         ///  Returns the `FRAMELOG_ABI_VERSION` of the loaded library.
@@ -107,7 +137,7 @@ namespace Framelog
         internal static extern Status framelog_get_default_config(NativeConfig* config);
 
         /// <summary>
-        ///  Starts joining a room over UDP, without blocking and without a thread. `config` may be null for the defaults.
+        ///  Starts joining a room over UDP, or else WebSocket, without blocking. `config` may be null for the defaults.
         ///  `checkpoint` may be null to start at frame 0; otherwise the game's state must be the one saved with it.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "framelog_session_connect", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
@@ -246,8 +276,62 @@ namespace Framelog
         internal static extern Status framelog_session_poll_datagram(NativeSession* session, NativeDatagram* datagram);
 
         /// <summary>
+        ///  Creates a session that plays all seats without a server or a socket, with the calls of a live session.
+        ///  `frame_limit` may be 0 for four hours. `features` has names of the room API separated by commas, such as
+        ///  `commands,outcomes`. It, `metadata` and `config` may be null. With `has_manual_clock` = 1, and always in
+        ///  WebAssembly, `framelog_session_set_time` is the clock.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "framelog_session_create_local", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status framelog_session_create_local(uint seat_count, uint tick_hz, uint input_bytes, uint frame_limit, byte* features, byte* metadata, NativeConfig* config, uint has_manual_clock, NativeSession** session);
+
+        /// <summary>
+        ///  Stops the clock of a local session if `is_paused` is 1, and continues it if that is 0. Keep running the loop meanwhile.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "framelog_session_set_paused", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status framelog_session_set_paused(NativeSession* session, uint is_paused);
+
+        /// <summary>
+        ///  Returns the replay file of a local session's frames so far. The match continues.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "framelog_session_export_replay", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status framelog_session_export_replay(NativeSession* session, NativeBytes* file);
+
+        /// <summary>
+        ///  Pings `address`, the `HOST:PORT` of any server's port for players. It needs no room or token. It blocks for the name
+        ///  lookup and for up to 0.9 s more, so call it on a thread of its own for each region.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "framelog_probe_region", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status framelog_probe_region(byte* address, NativeRegionReport* report);
+
+        /// <summary>
+        ///  Verifies and opens segment 0 of a room, whose bytes are copied. The session is a replay that later segments extend.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "framelog_session_open_segment", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status framelog_session_open_segment(byte* file, nuint byte_count, NativeSession** session);
+
+        /// <summary>
+        ///  Verifies the next segment, and adds its frames. After an error the session is unchanged.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "framelog_session_append_segment", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status framelog_session_append_segment(NativeSession* session, byte* file, nuint byte_count);
+
+        /// <summary>
+        ///  Makes the next advances take a replay to the state at `frame`, by up to 10,000 frames each. An earlier frame needs
+        ///  `framelog_session_enable_snapshots`. The frames on the way are not confirmed.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "framelog_session_seek", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status framelog_session_seek(NativeSession* session, uint frame);
+
+        /// <summary>
+        ///  Returns the progress of a session from a replay or a segment.
+        /// </summary>
+        [DllImport(__DllName, EntryPoint = "framelog_session_get_replay_position", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
+        internal static extern Status framelog_session_get_replay_position(NativeSession* session, NativeReplayPosition* position);
+
+        /// <summary>
         ///  Declares that the game performs the requests to serialize a state and to restore a snapshot, which only a room with
-        ///  the `snapshots` feature causes. Call it before the first advance.
+        ///  the `snapshots` feature causes. A replay then keeps keyframes for `framelog_session_seek`. Call it before the first
+        ///  advance.
         /// </summary>
         [DllImport(__DllName, EntryPoint = "framelog_session_enable_snapshots", CallingConvention = CallingConvention.Cdecl, ExactSpelling = true)]
         internal static extern Status framelog_session_enable_snapshots(NativeSession* session);
@@ -327,6 +411,26 @@ namespace Framelog
     internal unsafe partial struct NativeSeatStats
     {
         public uint rtt_ms;
+        public uint loss_percent;
+    }
+
+    /// <summary>
+    ///  The path to one region.
+    /// </summary>
+    [StructLayout(LayoutKind.Sequential)]
+    internal unsafe partial struct NativeRegionReport
+    {
+        /// <summary>
+        ///  1 if any ping was answered. 0 if UDP is blocked or the server is down.
+        /// </summary>
+        public uint is_udp_working;
+        /// <summary>
+        ///  The median round trip, or `UINT32_MAX` without an answer.
+        /// </summary>
+        public uint rtt_us;
+        /// <summary>
+        ///  The share of the 20 pings that were lost in either direction.
+        /// </summary>
         public uint loss_percent;
     }
 
@@ -411,6 +515,30 @@ namespace Framelog
         ///  The time until an advance next has work to do.
         /// </summary>
         public uint next_tick_delay_us;
+    }
+
+    /// <summary>
+    ///  The progress of a session from a replay or a segment.
+    /// </summary>
+    [StructLayout(LayoutKind.Sequential)]
+    internal unsafe partial struct NativeReplayPosition
+    {
+        /// <summary>
+        ///  The frame that the game's state is at after the requests.
+        /// </summary>
+        public uint frame;
+        /// <summary>
+        ///  The number of frames in the match, or in its segments so far.
+        /// </summary>
+        public uint frame_count;
+        /// <summary>
+        ///  The index of the segment to fetch, or 0 if the session has all frames.
+        /// </summary>
+        public uint next_segment_index;
+        /// <summary>
+        ///  1 if the game needs another advance to reach the frame of a seek, otherwise 0.
+        /// </summary>
+        public uint is_seeking;
     }
 
     /// <summary>
@@ -648,6 +776,22 @@ namespace Framelog
         /// </summary>
         SeatCatchingUp,
         SeatCaughtUp,
+        /// <summary>
+        ///  A session from `framelog_session_connect` has left UDP or returned to it. `text` is `WebSocket` or `UDP`.
+        /// </summary>
+        TransportChanged,
+        /// <summary>
+        ///  No server has answered the join for 2 s, and `text` is the cause. The session keeps trying.
+        /// </summary>
+        Unreachable,
+        /// <summary>
+        ///  The backend has paused the match. The game gets no new frame, and must keep running its loop.
+        /// </summary>
+        Paused,
+        /// <summary>
+        ///  The match continues in about 200 ms.
+        /// </summary>
+        Unpaused,
     }
 
     public enum Failure : uint

@@ -47,6 +47,26 @@ namespace Framelog
         public void ReportChecksum(int frame, ulong checksum) =>
             CheckCall(framelog_session_report_checksum(Handle, ToUnsigned(frame, nameof(frame)), checksum));
 
+        /// <summary>
+        /// Keeps a copy of the serialized state after <paramref name="frame"/> for as long as a desync can name that
+        /// frame. Call it with each <see cref="ReportChecksum"/>.
+        /// </summary>
+        public void RetainState(int frame, ReadOnlySpan<byte> state)
+        {
+            fixed (byte* pointer = state)
+                CheckCall(framelog_session_retain_state(Handle, ToUnsigned(frame, nameof(frame)), pointer, (nuint)state.Length));
+        }
+
+        /// <summary>
+        /// Returns the file for <c>framelog desync diff</c> after <see cref="EventKind.Desync"/>, or null while the game
+        /// has not retained the state of that frame.
+        /// </summary>
+        public byte[]? CreateDesyncDump()
+        {
+            NativeBytes file;
+            return KeepAliveUntil(CheckCall(framelog_session_create_desync_dump(Handle, &file)) ? ToSpan(file).ToArray() : null);
+        }
+
         /// <summary>Returns the next event. Only an event with a text allocates.</summary>
         public bool TryPollEvent(out SessionEvent sessionEvent)
         {

@@ -78,6 +78,17 @@ namespace Framelog
                 CheckCall(framelog_session_handle_lookup_result(Handle, hostPointer, pointer));
         }
 
+        /// <summary>
+        /// Returns for how long the server at <paramref name="destination"/> has owed an answer, or null if the session no
+        /// longer uses it. A transport that has another socket should also send on that after a few hundred milliseconds.
+        /// </summary>
+        public TimeSpan? GetSilence(string destination)
+        {
+            uint silenceMs;
+            fixed (byte* pointer = EncodeText(destination, nameof(destination), stackalloc byte[80]))
+                return CheckCall(framelog_session_get_silence(Handle, pointer, &silenceMs)) ? TimeSpan.FromMilliseconds(silenceMs) : null;
+        }
+
         /// <summary>Sends only to each server's primary address, for a transport that maps it to a gateway.</summary>
         public void DisableAddressRacing() => CheckCall(framelog_session_disable_address_racing(Handle));
     }

@@ -1,6 +1,7 @@
 #nullable enable
 
 using System;
+using System.Net.Sockets;
 using static Framelog.Interop;
 using static Framelog.NativeMethods;
 
@@ -29,7 +30,7 @@ namespace Framelog
         private NativeSession* Handle => _handle != null ? _handle : throw new ObjectDisposedException(nameof(Session));
 
         /// <summary>
-        /// Starts joining a room over UDP, without blocking. With a <paramref name="checkpoint"/>, the game's state
+        /// Starts joining a room over UDP, or else WebSocket, without blocking. With a <paramref name="checkpoint"/>, the game's state
         /// must be the one saved with it.
         /// </summary>
         public static Session Connect(string token, SessionConfig? config = null, ReadOnlySpan<byte> checkpoint = default)
@@ -78,6 +79,16 @@ namespace Framelog
             NativeBytes checkpoint;
             CheckCall(framelog_session_create_checkpoint(Handle, &checkpoint));
             return KeepAliveUntil(ToSpan(checkpoint).ToArray());
+        }
+
+        /// <summary>
+        /// Also sends each datagram from <paramref name="socket"/>, a UDP socket that is bound to another network, such
+        /// as cellular beside Wi-Fi. The session keeps a duplicate, so dispose yours. Null removes the second path.
+        /// </summary>
+        public void SetSecondPath(Socket? socket)
+        {
+            CheckCall(framelog_session_set_second_path(Handle, socket?.Handle.ToInt64() ?? -1));
+            GC.KeepAlive(socket);
         }
 
         /// <summary>Releases the local seats permanently. Run the loop until <see cref="SessionStats.IsClosed"/>.</summary>

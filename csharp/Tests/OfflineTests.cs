@@ -4,13 +4,15 @@ using Framelog.Example;
 
 namespace Framelog.Tests
 {
-    /// <summary>The tests that send no datagram.</summary>
+    /// <summary>The tests that need no server.</summary>
     internal static class OfflineTests
     {
         public static void RunAll(string token)
         {
             LargestRoomAllocatesNothingPerFrame();
             SyncTestDetectsNondeterminism();
+            ProbeOfASilentPortReportsNoUdp();
+            LocalSessionPausesAndExportsItsReplay();
             RequestRemainsReadableAfterDispose();
             InvalidArgumentsNameTheirCause(token);
             OptionsReachTheNativeSession(token);
@@ -40,6 +42,59 @@ namespace Framelog.Tests
             long allocatedByteCount = GC.GetAllocatedBytesForCurrentThread() - startByteCount;
             Assert.True(startByteCount > 0, "a runtime that counts allocations");
             Assert.Equal(0L, allocatedByteCount, nameof(allocatedByteCount));
+        }
+
+        private static void LocalSessionPausesAndExportsItsReplay()
+        {
+            using var session = Session.CreateLocal(seatCount: 2, tickHz: 50, inputBytes: 8, frameLimit: 600, hasManualClock: true);
+            var game = new Game(session.Info);
+            var input = new byte[8];
+            for (int index = 0; index < 700; index++)
+            {
+                Assert.True(!session.GetStats().IsClosed, "an open session");
+                input[0] = (byte)index;
+                session.SetTime(TimeSpan.FromMilliseconds(20 * index));
+                session.SetPaused(index >= 100 && index < 200);
+                session.AddLocalInput(1, input);
+                AdvanceGame(session, game);
+            }
+            Assert.True(session.GetStats().IsClosed, "a closed session");
+            session.RetainState(599, input);
+            Assert.Throws<FramelogException>(() => session.RetainState(600, input), "not confirmed");
+            Assert.True(session.CreateDesyncDump() is null, "no dump without a desync");
+            using var replay = Session.OpenReplay(session.ExportReplay());
+            var replayedGame = new Game(replay.Info);
+            while (!replay.GetStats().IsClosed) AdvanceGame(replay, replayedGame);
+            Assert.Equal(game.ToString(), replayedGame.ToString(), "the replayed state");
+            SeekEqualsLinearPlay(session.ExportReplay(), game);
+        }
+
+        private static void SeekEqualsLinearPlay(byte[] file, Game expectedGame)
+        {
+            using var replay = Session.OpenReplay(file);
+            var game = new Game(replay.Info);
+            replay.EnableSnapshots();
+            Assert.Throws<FramelogException>(() => replay.Seek(601), "frame_count = 600");
+            Assert.Throws<FramelogException>(() => replay.AppendSegment(file), "not a framelog segment");
+            foreach (int frame in new[] { 599, 0, 250, 130 })
+            {
+                replay.Seek(frame);
+                Assert.True(replay.GetReplayPosition().IsSeeking, "a pending seek");
+                AdvanceGame(replay, game);
+                ReplayPosition position = replay.GetReplayPosition();
+                Assert.Equal((frame, 600, false), (position.Frame, position.FrameCount, position.IsSeeking), "the position");
+                while (!replay.GetStats().IsClosed) AdvanceGame(replay, game);
+                Assert.Equal(expectedGame.ToString(), game.ToString(), $"the state after a seek to frame {frame}");
+            }
+        }
+
+        private static void ProbeOfASilentPortReportsNoUdp()
+        {
+            using var socket = new System.Net.Sockets.UdpClient(new IPEndPoint(IPAddress.Loopback, 0));
+            RegionReport report = RegionReport.ProbeAsync(socket.Client.LocalEndPoint!.ToString()!).Result;
+            Assert.Equal((false, 100), (report.IsUdpWorking, report.LossPercent), "the report");
+            Assert.True(socket.Available > 0, "a ping");
+            Assert.Throws<FramelogException>(() => RegionReport.ProbeAsync("no port").GetAwaiter().GetResult(), "address");
         }
 
         private static void SyncTestDetectsNondeterminism()

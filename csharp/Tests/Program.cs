@@ -17,6 +17,14 @@ else if (args[0] == "Replay")
     while (!session.GetStats().IsClosed) OfflineTests.AdvanceGame(session, game);
     Console.WriteLine(game);
 }
+else if (args[0] == "Segments")
+{
+    using var session = Session.OpenSegment(File.ReadAllBytes(args[1] + 0));
+    var game = new Game(session.Info);
+    while (session.GetReplayPosition().NextSegmentIndex is int index) session.AppendSegment(File.ReadAllBytes(args[1] + index));
+    while (!session.GetStats().IsClosed) OfflineTests.AdvanceGame(session, game);
+    Console.WriteLine(game);
+}
 else
 {
     using var player = new Player((PlayerMode)Enum.Parse(typeof(PlayerMode), args[0]), token: args[1]);

@@ -82,6 +82,8 @@ export class Abi {
   readonly #outputPointer: number;
   readonly #encoder = new TextEncoder();
   readonly #decoder = new TextDecoder();
+  #bytes = new Uint8Array();
+  #outputWords = new Uint32Array();
 
   constructor(instance: WebAssembly.Instance) {
     this.#exports = instance.exports as unknown as Exports;
@@ -98,25 +100,30 @@ export class Abi {
 
   /** Returns false for FRAMELOG_STATUS_EMPTY, and throws for an error. */
   callFunction(name: FunctionName, ...values: Argument[]): boolean {
-    const allocations: [pointer: number, wordCount: number][] = [];
-    const convertArgument = (value: Argument): number | bigint => {
-      if (typeof value === "number" || typeof value === "bigint") {
-        return value;
+    return this.#call(name, values);
+  }
+
+  /** Replaces the strings and byte arrays in `values` with pointers to copies, and calls the function. */
+  #call(name: FunctionName, values: Argument[]): boolean {
+    let allocations: [pointer: number, wordCount: number][] | undefined;
+    for (let index = 0; index < values.length; index++) {
+      const value = values[index];
+      if (typeof value === "string" || typeof value === "object") {
+        const bytes =
+          typeof value === "string" ? this.#encoder.encode(value) : value;
+        // The words are zeroed, and at least one byte of them stays unused, which terminates a string.
+        const wordCount = Math.floor(bytes.length / 8) + 1;
+        const pointer = this.#exports.framelog_allocate_words(wordCount) >>> 0;
+        (allocations ??= []).push([pointer, wordCount]);
+        this.#getBytes().set(bytes, pointer);
+        values[index] = pointer;
       }
-      const bytes =
-        typeof value === "string" ? this.#encoder.encode(value) : value;
-      // The words are zeroed, and at least one byte of them stays unused, which terminates a string.
-      const wordCount = Math.floor(bytes.length / 8) + 1;
-      const pointer = this.#exports.framelog_allocate_words(wordCount) >>> 0;
-      allocations.push([pointer, wordCount]);
-      new Uint8Array(this.#exports.memory.buffer).set(bytes, pointer);
-      return pointer;
-    };
+    }
     const exportedFunction = this.#exports[name] as (
-      ...values: (number | bigint)[]
+      ...values: Argument[]
     ) => number;
-    const status = exportedFunction(...values.map(convertArgument));
-    for (const [pointer, wordCount] of allocations) {
+    const status = exportedFunction(...values);
+    for (const [pointer, wordCount] of allocations ?? []) {
       this.#exports.framelog_free_words(pointer, wordCount);
     }
     if (status < 0) {
@@ -136,23 +143,35 @@ export class Abi {
     name: FunctionName,
     ...values: Argument[]
   ): OutputWords | undefined {
-    return this.callFunction(name, ...values, this.#outputPointer)
-      ? this.#readOutput()
-      : undefined;
+    values.push(this.#outputPointer);
+    return this.#call(name, values) ? this.#readOutput() : undefined;
   }
 
   /** Like `pollOutput`, for a function that always has a result. */
   getOutput(name: FunctionName, ...values: Argument[]): OutputWords {
-    this.callFunction(name, ...values, this.#outputPointer);
+    values.push(this.#outputPointer);
+    this.#call(name, values);
     return this.#readOutput();
   }
 
+  /** Returns a view of the whole memory. Creating one costs more than most calls do. */
+  #getBytes(): Uint8Array<ArrayBuffer> {
+    // Growing the memory detaches its buffer, which empties the views.
+    if (this.#bytes.length === 0) {
+      const { buffer } = this.#exports.memory;
+      this.#bytes = new Uint8Array(buffer);
+      this.#outputWords = new Uint32Array(
+        buffer,
+        this.#outputPointer,
+        MAX_OUTPUT_WORD_COUNT,
+      );
+    }
+    return this.#bytes;
+  }
+
   #readOutput(): OutputWords {
-    const words = new Uint32Array(
-      this.#exports.memory.buffer,
-      this.#outputPointer,
-      MAX_OUTPUT_WORD_COUNT,
-    );
+    this.#getBytes();
+    const words = this.#outputWords;
     return [
       words[0],
       words[1],
@@ -166,15 +185,13 @@ export class Abi {
   }
 
   copyBytes(pointer: number, byteCount: number): Uint8Array<ArrayBuffer> {
-    return new Uint8Array(
-      this.#exports.memory.buffer,
-      pointer,
-      byteCount,
-    ).slice();
+    return this.#getBytes().slice(pointer, pointer + byteCount);
   }
 
   readText(pointer: number): string {
-    const bytes = new Uint8Array(this.#exports.memory.buffer, pointer);
-    return this.#decoder.decode(bytes.subarray(0, bytes.indexOf(0)));
+    const bytes = this.#getBytes();
+    return this.#decoder.decode(
+      bytes.subarray(pointer, bytes.indexOf(0, pointer)),
+    );
   }
 }

@@ -1,4 +1,4 @@
-import { Abi, checkUint32 } from "./abi.js";
+import { Abi, FramelogError, checkUint32 } from "./abi.js";
 import { Session } from "./session.js";
 import type { SessionConfig, Transport } from "./types.js";
 
@@ -16,6 +16,18 @@ export interface ConnectOptions extends Partial<SessionConfig> {
   transport: Transport;
   /** From `Session.createCheckpoint`. The game's state must be the one saved with it. */
   checkpoint?: Uint8Array;
+}
+
+/** The fields of a room in the room API. */
+export interface LocalOptions extends Partial<SessionConfig> {
+  seatCount: number;
+  tickHz: number;
+  inputBytes: number;
+  /** Default: four hours. */
+  frameLimit?: number;
+  /** Names of the room API, such as `commands`. */
+  features?: string[];
+  metadata?: string;
 }
 
 /** The loaded WebAssembly module, from which any number of sessions can be created. */
@@ -36,17 +48,12 @@ export class Framelog {
 
   /** Starts joining a room. The session reports the event `joined` later. */
   connect(token: string, options: ConnectOptions): Session {
-    const defaults = this.#abi.getOutput("framelog_get_default_config");
-    const config = Uint32Array.from(CONFIG_FIELDS, (field, index) =>
-      checkUint32(field, options[field] ?? defaults[index] ?? 0),
-    );
     const checkpoint = options.checkpoint ?? new Uint8Array();
     const seed = crypto.getRandomValues(new Uint8Array(RANDOM_SEED_BYTES));
-    const configBytes = new Uint8Array(config.buffer);
     const [handle] = this.#abi.getOutput(
       "framelog_session_create",
       token,
-      configBytes,
+      this.#encodeConfig(options),
       checkpoint,
       checkpoint.length,
       seed,
@@ -54,11 +61,64 @@ export class Framelog {
     return new Session(this.#abi, handle, options.transport);
   }
 
+  /** Creates a session that plays all seats without a server, with the calls of a live session. */
+  createLocal(options: LocalOptions): Session {
+    const {
+      seatCount,
+      tickHz,
+      inputBytes,
+      frameLimit = 0,
+      features = [],
+      metadata = "",
+    } = options;
+    if (metadata.includes("\0")) {
+      throw new FramelogError(
+        "invalidArgument",
+        "metadata must not contain U+0000",
+      );
+    }
+    const values = Object.entries({
+      seatCount,
+      tickHz,
+      inputBytes,
+      frameLimit,
+    }).map((entry) => checkUint32(...entry));
+    const [handle] = this.#abi.getOutput(
+      "framelog_session_create_local",
+      ...values,
+      features.join(),
+      metadata,
+      this.#encodeConfig(options),
+      1,
+    );
+    return new Session(this.#abi, handle, undefined, true);
+  }
+
+  #encodeConfig(options: Partial<SessionConfig>): Uint8Array {
+    const defaults = this.#abi.getOutput("framelog_get_default_config");
+    const config = Uint32Array.from(CONFIG_FIELDS, (field, index) =>
+      checkUint32(field, options[field] ?? defaults[index] ?? 0),
+    );
+    return new Uint8Array(config.buffer);
+  }
+
   /** Verifies and opens a replay file. Each `advance` plays one frame. */
   openReplay(file: Uint8Array): Session {
     return new Session(
       this.#abi,
       this.#abi.getOutput("framelog_session_open_replay", file, file.length)[0],
+    );
+  }
+
+  /** Verifies and opens segment 0 of a room. The session is a replay that `appendSegment` extends. */
+  openSegment(file: Uint8Array): Session {
+    return new Session(
+      this.#abi,
+      this.#abi.getOutput(
+        "framelog_session_open_segment",
+        file,
+        file.length,
+      )[0],
     );
   }
 

@@ -1,65 +1,60 @@
 import { SilenceTimer } from "./silence-timer.js";
+import {
+  MAX_UNSENT_COUNT,
+  type WebTransportBackoff,
+  WebTransportPath,
+} from "./web-transport-path.js";
 
 export type GatewayProtocol = "WebSocket" | "WebTransport";
 
-/**
- * Datagrams are dropped, not queued, behind this many unsent ones. The limits admit a whole burst of 52 snapshot
- * chunks beside the inputs: a session sends them in one task, and no later datagram repeats them.
- */
-const MAX_UNSENT_COUNT = 80;
 const MAX_UNSENT_BYTES = MAX_UNSENT_COUNT * 1200;
-/** The WebSocket stays open this long after the switch to WebTransport, for the replies that are on their way. */
-const SWITCH_OVERLAP_MS = 1000;
-/** How long WebTransport may hold a datagram before it is dropped. */
-const MAX_DATAGRAM_AGE_MS = 250;
+/** A server whose answer is this late gets each datagram on both protocols. */
+const RACE_SILENCE_MS = 150;
+/** A race outlasts the silence by this and by twice the time of the QUIC handshake. A server stops using a silent path sooner. */
+const RACE_DURATION_MS = 1000;
+/** WebTransport has lost a race once only the WebSocket has been answered for this long after its end. */
+const MAX_LAG_MS = 300;
+/** A gateway closes a WebSocket after 30 s without an answer. After this long it carries copies until it gets one. */
+const KEEPALIVE_INTERVAL_MS = 9000;
 
-interface OpenWebTransport {
-  session: WebTransport;
-  writer: WritableStreamDefaultWriter<Uint8Array>;
-}
-
-/** One path to one client port of one server. It is never reopened. */
+/**
+ * The connection to one client port of one server. It is never reopened.
+ *
+ * Its WebSocket stays open beside WebTransport. Both carry each datagram while WebTransport is new or the server is
+ * silent, and WebTransport is closed if only the WebSocket is then answered.
+ */
 export class GatewayConnection {
   readonly startTimeMs = performance.now();
   hasOpened = false;
   #isClosed = false;
   readonly #url: URL;
+  readonly #backoff: WebTransportBackoff;
   readonly #onDatagram: (datagram: Uint8Array) => void;
-  readonly #socket: WebSocket;
-  #webTransport: OpenWebTransport | undefined;
+  #socket: WebSocket;
   /** The newest datagram that was sent before the WebSocket opened. */
   #earlyDatagram: Uint8Array<ArrayBuffer> | undefined;
+  #certificateHash: string | undefined;
+  /** An attempt that has ended counts as failed once the WebSocket shows that the network and the gateway work. */
+  #attempt: "none" | "running" | "ended" = "none";
+  #webTransport: WebTransportPath | undefined;
+  #raceDurationMs = RACE_DURATION_MS;
+  /** Present while each datagram is sent on both protocols. The answers after this time decide between them. */
+  #raceEndTimeMs: number | undefined;
+  #lagStartTimeMs: number | undefined;
+  #socketStartTimeMs = 0;
+  readonly #receiveTimesMs = { WebSocket: -Infinity, WebTransport: -Infinity };
   readonly #silenceTimer = new SilenceTimer();
-  #unsentCount = 0;
 
   constructor(
     url: URL,
     webSocketUrl: URL,
+    backoff: WebTransportBackoff,
     onDatagram: (datagram: Uint8Array) => void,
   ) {
     this.#url = url;
+    this.#backoff = backoff;
     this.#onDatagram = onDatagram;
-    this.#socket = openWebSocket(webSocketUrl);
-    this.#socket.binaryType = "arraybuffer";
-    this.#socket.onopen = () => {
-      this.hasOpened = true;
-      this.#silenceTimer.reset();
-      if (this.#earlyDatagram) {
-        this.#socket.send(this.#earlyDatagram);
-      }
-    };
-    this.#socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
-      if (typeof data === "string") {
-        void this.#runWebTransport(data);
-      } else {
-        this.#handleDatagram(new Uint8Array(data));
-      }
-    };
-    this.#socket.onclose = () => {
-      if (!this.#webTransport) {
-        this.close();
-      }
-    };
+    this.#socket = this.#openSocket(webSocketUrl);
   }
 
   getProtocol(): GatewayProtocol | undefined {
@@ -69,11 +64,19 @@ export class GatewayConnection {
     return this.#socket.readyState === WebSocket.OPEN ? "WebSocket" : undefined;
   }
 
-  send(datagram: Uint8Array<ArrayBuffer>): void {
+  send(datagram: Uint8Array<ArrayBuffer>, silenceMs?: number): void {
     this.#silenceTimer.recordSend();
+    this.#startAttemptIfDue();
+    this.#updateRace(silenceMs ?? this.#silenceTimer.elapsedMs);
+    void this.#webTransport?.sendDatagram(datagram);
     if (this.#webTransport) {
-      void this.#sendOverWebTransport(this.#webTransport, datagram);
-    } else if (this.#socket.readyState === WebSocket.CONNECTING) {
+      this.#replaceClosedSocket();
+      const idleMs = performance.now() - this.#receiveTimesMs.WebSocket;
+      if (this.#raceEndTimeMs === undefined && idleMs < KEEPALIVE_INTERVAL_MS) {
+        return;
+      }
+    }
+    if (this.#socket.readyState === WebSocket.CONNECTING) {
       this.#earlyDatagram = datagram;
     } else if (
       this.#socket.readyState === WebSocket.OPEN &&
@@ -89,130 +92,126 @@ export class GatewayConnection {
     }
   }
 
-  /** Unlike a WebSocket, a WebTransport session discards its queued datagrams when it is closed. */
   closeAfterFlush(): void {
-    const session = this.#webTransport?.session;
+    this.#webTransport?.closeAfterFlush();
     this.#webTransport = undefined;
     this.close();
-    if (session) {
-      setTimeout(() => session.close(), MAX_DATAGRAM_AGE_MS);
-    }
   }
 
   close(): void {
     this.#isClosed = true;
     this.#socket.close();
-    this.#webTransport?.session.close();
-    this.#webTransport = undefined;
+    this.#endAttempt();
   }
 
-  #handleDatagram(datagram: Uint8Array): void {
+  #openSocket(url: URL): WebSocket {
+    const socket = openWebSocket(url);
+    this.#socketStartTimeMs = performance.now();
+    socket.binaryType = "arraybuffer";
+    socket.onopen = () => {
+      this.hasOpened = true;
+      this.#silenceTimer.reset();
+      if (this.#earlyDatagram) {
+        socket.send(this.#earlyDatagram);
+      }
+    };
+    socket.onmessage = ({ data }: MessageEvent<string | ArrayBuffer>) => {
+      if (typeof data === "string") {
+        this.#certificateHash = data;
+        this.#startAttemptIfDue();
+        return;
+      }
+      if (this.#attempt === "ended" && !this.#isClosed) {
+        this.#attempt = "none";
+        this.#backoff.recordFailure();
+      }
+      this.#handleDatagram("WebSocket", new Uint8Array(data));
+    };
+    socket.onclose = () => {
+      if (!this.#webTransport) {
+        this.close();
+      }
+    };
+    return socket;
+  }
+
+  #handleDatagram(protocol: GatewayProtocol, datagram: Uint8Array): void {
     if (!this.#isClosed) {
+      this.#receiveTimesMs[protocol] = performance.now();
       this.#silenceTimer.reset();
       this.#onDatagram(datagram);
     }
   }
 
-  /** `certificateHash` is hexadecimal, or empty if the gateway has a certificate that browsers trust. */
-  async #runWebTransport(certificateHash: string): Promise<void> {
-    const opened = await openWebTransport(this.#url, certificateHash).catch(
-      () => undefined,
-    );
-    if (!opened || this.#isClosed) {
-      opened?.session.close();
-      return;
+  #updateRace(silenceMs: number): void {
+    const { WebSocket: socketTimeMs, WebTransport: transportTimeMs } =
+      this.#receiveTimesMs;
+    if (silenceMs >= RACE_SILENCE_MS) {
+      this.#extendRace();
+    } else if (this.#webTransport && this.#raceEndTimeMs !== undefined) {
+      if (transportTimeMs >= this.#raceEndTimeMs) {
+        this.#raceEndTimeMs = undefined;
+      } else if (socketTimeMs >= this.#raceEndTimeMs) {
+        this.#lagStartTimeMs ??= socketTimeMs;
+        if (socketTimeMs >= this.#lagStartTimeMs + MAX_LAG_MS) {
+          this.#endAttempt();
+        }
+      }
     }
-    this.#webTransport = opened;
-    setTimeout(() => this.#socket.close(), SWITCH_OVERLAP_MS);
-    const { datagrams, incomingUnidirectionalStreams } = opened.session;
-    const handleStream = (stream: ReadableStream): void => {
-      new Response(stream).arrayBuffer().then(
-        (bytes) => this.#handleDatagram(new Uint8Array(bytes)),
-        () => undefined,
-      );
-    };
-    const readResults = Promise.allSettled([
-      readChunks(datagrams.readable as ReadableStream<Uint8Array>, (datagram) =>
-        this.#handleDatagram(datagram),
-      ),
-      readChunks(
-        incomingUnidirectionalStreams as ReadableStream<ReadableStream>,
-        handleStream,
-      ),
-    ]);
-    // Firefox leaves one of the two reads pending when the session ends.
-    await Promise.race([
-      opened.session.closed.catch(() => undefined),
-      readResults,
-    ]);
-    this.close();
   }
 
-  async #sendOverWebTransport(
-    { session, writer }: OpenWebTransport,
-    datagram: Uint8Array,
-  ): Promise<void> {
-    if (this.#unsentCount >= MAX_UNSENT_COUNT) {
-      return;
+  #extendRace(): void {
+    this.#raceEndTimeMs = performance.now() + this.#raceDurationMs;
+    this.#lagStartTimeMs = undefined;
+  }
+
+  /** A proxy may close the idle WebSocket. */
+  #replaceClosedSocket(): void {
+    if (
+      this.#socket.readyState === WebSocket.CLOSED &&
+      performance.now() >= this.#socketStartTimeMs + KEEPALIVE_INTERVAL_MS
+    ) {
+      this.#socket = this.#openSocket(this.#url);
     }
-    this.#unsentCount++;
-    try {
-      if (datagram.length <= session.datagrams.maxDatagramSize) {
-        await writer.write(datagram);
-      } else {
-        const streamWriter = (
-          await session.createUnidirectionalStream()
-        ).getWriter();
-        await Promise.all([streamWriter.write(datagram), streamWriter.close()]);
-      }
-    } catch {
-      // The datagram is lost. If the session has ended, #runWebTransport closes the connection.
-    } finally {
-      this.#unsentCount--;
+  }
+
+  #startAttemptIfDue(): void {
+    if (
+      this.#attempt === "none" &&
+      this.#certificateHash !== undefined &&
+      this.#backoff.isAttemptDue()
+    ) {
+      this.#attempt = "running";
+      void this.#runAttempt(this.#certificateHash);
     }
+  }
+
+  async #runAttempt(certificateHash: string): Promise<void> {
+    const startTimeMs = performance.now();
+    const path = await WebTransportPath.open(this.#url, certificateHash).catch(
+      () => undefined,
+    );
+    this.#webTransport = path;
+    if (path && !this.#isClosed) {
+      this.#raceDurationMs =
+        RACE_DURATION_MS + 2 * (performance.now() - startTimeMs);
+      this.#extendRace();
+      await path.receiveDatagrams((datagram) =>
+        this.#handleDatagram("WebTransport", datagram),
+      );
+    }
+    if (this.#webTransport === path) {
+      this.#endAttempt();
+    }
+  }
+
+  #endAttempt(): void {
+    this.#webTransport?.close();
+    this.#webTransport = undefined;
+    this.#attempt = "ended";
   }
 }
 
 export function openWebSocket(url: URL): WebSocket {
   return new WebSocket(url.href.replace(/^http/, "ws"));
-}
-
-/** Rejects if the browser lacks WebTransport, the page is not a secure context, or the network blocks QUIC. */
-async function openWebTransport(
-  url: URL,
-  certificateHash: string,
-): Promise<OpenWebTransport> {
-  const value = Uint8Array.from(certificateHash.match(/../g) ?? [], (digits) =>
-    parseInt(digits, 16),
-  );
-  const session = new WebTransport(url.href.replace(/^https?/, "https"), {
-    congestionControl: "low-latency",
-    ...(value.length > 0 && {
-      serverCertificateHashes: [{ algorithm: "sha-256", value }],
-    }),
-  });
-  session.closed.catch(() => undefined);
-  await session.ready;
-  // The standard has replaced `writable` with `createWritable`, and browsers have one or the other.
-  const datagrams: WebTransportDatagramDuplexStream & {
-    createWritable?: () => WritableStream;
-  } = session.datagrams;
-  datagrams.outgoingMaxAge = MAX_DATAGRAM_AGE_MS;
-  const writable = (datagrams.createWritable?.() ??
-    datagrams.writable) as WritableStream<Uint8Array>;
-  return { session, writer: writable.getWriter() };
-}
-
-async function readChunks<Chunk>(
-  stream: ReadableStream<Chunk>,
-  handleChunk: (chunk: Chunk) => void,
-): Promise<void> {
-  const reader = stream.getReader();
-  for (
-    let result = await reader.read();
-    !result.done;
-    result = await reader.read()
-  ) {
-    handleChunk(result.value);
-  }
 }

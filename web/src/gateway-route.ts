@@ -4,6 +4,7 @@ import {
   openWebSocket,
 } from "./gateway-connection.js";
 import { SilenceTimer } from "./silence-timer.js";
+import { WebTransportBackoff } from "./web-transport-path.js";
 
 /** A connection that has ended is replaced, or its gateway probed, at most this often. */
 const RETRY_INTERVAL_MS = 250;
@@ -55,6 +56,7 @@ export class GatewayRoute {
   readonly #network: NetworkState;
   readonly #getUrl: () => URL | undefined;
   readonly #onDatagram: (datagram: Uint8Array) => void;
+  readonly #backoff = new WebTransportBackoff();
   #connection: GatewayConnection | undefined;
   #retryTimeMs = -Infinity;
   /** A probe has been answered since the latest connection was started, and that connection has not been open since. */
@@ -80,7 +82,7 @@ export class GatewayRoute {
     this.#onDatagram = onDatagram;
   }
 
-  send(datagram: Uint8Array<ArrayBuffer>): void {
+  send(datagram: Uint8Array<ArrayBuffer>, silenceMs?: number): void {
     this.#network.silenceTimer.recordSend();
     const isOffline = this.#network.isOffline();
     this.#connection?.closeIfSilent(
@@ -99,7 +101,7 @@ export class GatewayRoute {
     ) {
       this.#retry(datagram);
     }
-    this.#connection?.send(datagram);
+    this.#connection?.send(datagram, silenceMs);
   }
 
   getProtocol(): GatewayProtocol | undefined {
@@ -216,16 +218,21 @@ export class GatewayRoute {
     this.#network.attemptTimeMs = performance.now();
     const webSocketUrl = this.#buildWebSocketUrl(url);
     let hasReceived = false;
-    this.#connection = new GatewayConnection(url, webSocketUrl, (datagram) => {
-      if (!hasReceived && !this.#network.hasAnsweredProbe) {
-        // An outage is too late to learn whether probes work.
-        void this.#probeGateway(url);
-      }
-      hasReceived = true;
-      this.#openSpareWebSocketIfDue(url);
-      this.#network.silenceTimer.reset();
-      this.#onDatagram(datagram);
-    });
+    this.#connection = new GatewayConnection(
+      url,
+      webSocketUrl,
+      this.#backoff,
+      (datagram) => {
+        if (!hasReceived && !this.#network.hasAnsweredProbe) {
+          // An outage is too late to learn whether probes work.
+          void this.#probeGateway(url);
+        }
+        hasReceived = true;
+        this.#openSpareWebSocketIfDue(url);
+        this.#network.silenceTimer.reset();
+        this.#onDatagram(datagram);
+      },
+    );
   }
 
   async #probeGateway(url: URL): Promise<void> {

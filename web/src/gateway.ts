@@ -13,7 +13,7 @@ export interface GatewayOptions {
   getGatewayUrl: (address: string) => string | undefined;
 }
 
-/** Reaches each server through its gateway: at once over WebSocket, and over WebTransport as soon as that works. */
+/** Reaches each server through its gateway: at once over WebSocket, and over WebTransport while that works. */
 export class GatewayTransport implements Transport {
   onDatagram: Transport["onDatagram"] = () => undefined;
   readonly #options: GatewayOptions;
@@ -25,7 +25,11 @@ export class GatewayTransport implements Transport {
     this.#options = options;
   }
 
-  send(destination: string, datagram: Uint8Array<ArrayBuffer>): void {
+  send(
+    destination: string,
+    datagram: Uint8Array<ArrayBuffer>,
+    silenceMs?: number,
+  ): void {
     let route = this.#routes.get(destination);
     if (!route) {
       route = new GatewayRoute(
@@ -35,7 +39,7 @@ export class GatewayTransport implements Transport {
       );
       this.#routes.set(destination, route);
     }
-    route.send(datagram);
+    route.send(datagram, silenceMs);
   }
 
   /** Returns how the server at `address` is currently reached, or undefined if it is not. */

@@ -12,6 +12,7 @@ import type {
   InputPredictor,
   SeatInput,
   SeatStats,
+  ReplayPosition,
   SessionEvent,
   SessionInfo,
   SessionRequest,
@@ -56,6 +57,10 @@ const EVENT_KINDS = [
   "seatLeft",
   "seatCatchingUp",
   "seatCaughtUp",
+  "transportChanged",
+  "unreachable",
+  "paused",
+  "unpaused",
 ] as const;
 const FAILURES = [
   "seatExpired",
@@ -79,20 +84,27 @@ const BACKEND_SEAT = 255;
 const LOOP_TIMEOUT_MS = 2000;
 
 /**
- * A live session, a replay or a synctest. On each rendered frame, call `addLocalInput` and `advance`, perform every
+ * A live or local session, a replay or a synctest. On each rendered frame, call `addLocalInput` and `advance`, perform every
  * request of `pollRequests`, and read `pollEvents`. Call `close` at the end.
  */
 export class Session {
   readonly info: SessionInfo;
   readonly #abi: Abi;
   readonly #transport: Transport | undefined;
+  readonly #hasClock: boolean;
   #advanceTimeMs = 0;
   readonly #clock = new SessionClock();
   #handle: number | undefined;
   #predictInput: InputPredictor | undefined;
 
   /** @internal */
-  constructor(abi: Abi, handle: number, transport?: Transport) {
+  constructor(
+    abi: Abi,
+    handle: number,
+    transport?: Transport,
+    hasClock = transport !== undefined,
+  ) {
+    this.#hasClock = hasClock;
     this.#abi = abi;
     this.#handle = handle;
     this.#transport = transport;
@@ -373,6 +385,26 @@ export class Session {
     );
   }
 
+  /** Keeps a copy of the serialized `state` after `frame` for as long as a desync can name it. Call it with each `reportChecksum`. */
+  retainState(frame: number, state: Uint8Array): void {
+    this.#abi.callFunction(
+      "framelog_session_retain_state",
+      this.#getHandle(),
+      checkUint32("frame", frame),
+      state,
+      state.length,
+    );
+  }
+
+  /** Returns the file for `framelog desync diff` after a `desync` event, once the game has retained the state of that frame. */
+  createDesyncDump(): Uint8Array | undefined {
+    const words = this.#abi.pollOutput(
+      "framelog_session_create_desync_dump",
+      this.#getHandle(),
+    );
+    return words && this.#abi.copyBytes(words[0], words[1]);
+  }
+
   *pollEvents(): Generator<SessionEvent, void> {
     let words;
     while (
@@ -385,6 +417,8 @@ export class Session {
       const kind = decodeEnumerator(EVENT_KINDS, kindValue);
       if (kind === "leaderChanged") {
         yield { kind, address: this.#abi.readText(textPointer) };
+      } else if (kind === "unreachable") {
+        yield { kind, message: this.#abi.readText(textPointer) };
       } else if (kind === "ended") {
         yield { kind, frameCount: frame };
       } else if (kind === "desync") {
@@ -399,10 +433,12 @@ export class Session {
         kind === "joined" ||
         kind === "started" ||
         kind === "interrupted" ||
-        kind === "resumed"
+        kind === "resumed" ||
+        kind === "paused" ||
+        kind === "unpaused"
       ) {
         yield { kind };
-      } else {
+      } else if (kind !== "transportChanged") {
         yield { kind, seat: 31 - Math.clz32(seats) };
       }
     }
@@ -435,6 +471,60 @@ export class Session {
     return this.#abi.copyBytes(pointer, byteCount);
   }
 
+  /** Stops or continues the clock of a local session. Keep running the loop meanwhile. */
+  setPaused(isPaused: boolean): void {
+    this.#abi.callFunction(
+      "framelog_session_set_paused",
+      this.#getHandle(),
+      Number(isPaused),
+    );
+  }
+
+  /** Verifies the next segment, and adds its frames. After an error the session is unchanged. */
+  appendSegment(file: Uint8Array): void {
+    this.#abi.callFunction(
+      "framelog_session_append_segment",
+      this.#getHandle(),
+      file,
+      file.length,
+    );
+  }
+
+  /**
+   * Makes the next `advance` calls take a replay to the state at `frame`, by up to 10,000 frames each. An earlier frame
+   * needs `enableSnapshots`. The frames on the way are not confirmed.
+   */
+  seek(frame: number): void {
+    this.#abi.callFunction(
+      "framelog_session_seek",
+      this.#getHandle(),
+      checkUint32("frame", frame),
+    );
+  }
+
+  /** Returns the progress of a session from a replay or a segment. */
+  getReplayPosition(): ReplayPosition {
+    const [frame, frameCount, segmentIndex, seekingFlag] = this.#abi.getOutput(
+      "framelog_session_get_replay_position",
+      this.#getHandle(),
+    );
+    return {
+      frame,
+      frameCount,
+      nextSegmentIndex: segmentIndex === 0 ? undefined : segmentIndex,
+      isSeeking: seekingFlag !== 0,
+    };
+  }
+
+  /** Returns the replay file of a local session's frames so far. The match continues. */
+  exportReplay(): Uint8Array {
+    const [pointer, byteCount] = this.#abi.getOutput(
+      "framelog_session_export_replay",
+      this.#getHandle(),
+    );
+    return this.#abi.copyBytes(pointer, byteCount);
+  }
+
   /** Gives up the local seats for good. Keep running the loop until `isClosed`. */
   leave(): void {
     this.#abi.callFunction("framelog_session_leave", this.#getHandle());
@@ -457,7 +547,7 @@ export class Session {
   }
 
   #updateTime(): void {
-    if (this.#transport) {
+    if (this.#hasClock) {
       const nowUs = BigInt(Math.round(this.#clock.readElapsedMs() * 1000));
       this.#abi.callFunction(
         "framelog_session_set_time",
@@ -493,11 +583,14 @@ export class Session {
         this.#getHandle(),
       ))
     ) {
-      const [destination, pointer, byteCount] = words;
-      this.#transport.send(
-        this.#abi.readText(destination),
-        this.#abi.copyBytes(pointer, byteCount),
-      );
+      const destination = this.#abi.readText(words[0]);
+      const datagram = this.#abi.copyBytes(words[1], words[2]);
+      const silenceMs = this.#abi.pollOutput(
+        "framelog_session_get_silence",
+        this.#getHandle(),
+        destination,
+      )?.[0];
+      this.#transport.send(destination, datagram, silenceMs);
     }
   }
 
@@ -577,7 +670,11 @@ export class Session {
 }
 
 function listSeats(seatBits: number): number[] {
-  return [...Array(MAX_SEAT_COUNT).keys()].filter(
-    (seat) => (seatBits >> seat) & 1,
-  );
+  const seats: number[] = [];
+  for (let seat = 0; seat < MAX_SEAT_COUNT; seat++) {
+    if ((seatBits >> seat) & 1) {
+      seats.push(seat);
+    }
+  }
+  return seats;
 }

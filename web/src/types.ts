@@ -2,8 +2,15 @@
 export interface Transport {
   /** The session sets this; the transport calls it for each datagram. */
   onDatagram: (source: string, datagram: Uint8Array) => void;
-  /** May drop the datagram. The transport may keep `datagram`. */
-  send(destination: string, datagram: Uint8Array<ArrayBuffer>): void;
+  /**
+   * May drop the datagram. The transport may keep `datagram`. `silenceMs` is for how long that server has owed an
+   * answer; a transport that wraps another should pass it on.
+   */
+  send(
+    destination: string,
+    datagram: Uint8Array<ArrayBuffer>,
+    silenceMs?: number,
+  ): void;
   close(): void;
 }
 
@@ -133,9 +140,23 @@ export type Failure =
   | "unreachable"
   | "roomLost";
 
+/** The progress of a session from a replay or a segment. */
+export interface ReplayPosition {
+  /** The frame that the game's state is at after the requests. */
+  frame: number;
+  /** The number of frames in the match, or in its segments so far. */
+  frameCount: number;
+  /** The index of the segment to fetch, or undefined if the session has all frames. */
+  nextSegmentIndex: number | undefined;
+  /** Whether the game needs another `advance` to reach the frame of a seek. */
+  isSeeking: boolean;
+}
+
 /** An advisory notification. */
 export type SessionEvent =
   | { kind: "joined" | "started" | "interrupted" | "resumed" }
+  /** The backend has paused the match, or has resumed it. Keep running the loop meanwhile. */
+  | { kind: "paused" | "unpaused" }
   | { kind: "leaderChanged"; address: string }
   | {
       kind:
@@ -148,6 +169,8 @@ export type SessionEvent =
         | "seatCaughtUp";
       seat: number;
     }
+  /** No server has answered the join for 2 s. The session keeps trying until its pause timeout. */
+  | { kind: "unreachable"; message: string }
   | { kind: "ended"; frameCount: number }
   | { kind: "desync"; frame: number; minoritySeats: number[] }
   | { kind: "failed"; failure: Failure; message: string };

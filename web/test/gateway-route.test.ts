@@ -64,7 +64,7 @@ function openRoute(
 }
 
 for (const outcome of ["resolves", "rejects"] as const) {
-  void test(`the connection ends when session.closed ${outcome} and reads stay pending`, async (context) => {
+  void test(`the route returns to its WebSocket when session.closed ${outcome} and reads stay pending`, async (context) => {
     let endSession: (() => void) | undefined;
     MockWebTransport.closed = new Promise((resolves, rejects) => {
       endSession = { resolves, rejects }[outcome];
@@ -75,7 +75,7 @@ for (const outcome of ["resolves", "rejects"] as const) {
     assert.equal(route.getProtocol(), "WebTransport");
     endSession?.();
     await setImmediate();
-    assert.equal(route.getProtocol(), undefined);
+    assert.equal(route.getProtocol(), "WebSocket");
   });
 }
 

@@ -21,6 +21,9 @@ class FakePage {
   readonly unreachableHosts = new Set<string>();
   readonly silentHosts = new Set<string>();
   hasWebTransport = false;
+  /** Each WebTransport session passes this many datagrams, and drops the rest. */
+  maxSessionDatagramCount = Infinity;
+  webTransportCount = 0;
   blocksProbes = false;
   delaysWebSockets = false;
   /** A probe of an unreachable host fails at once. */
@@ -160,24 +163,38 @@ function createWebSocketClass(page: FakePage): unknown {
   };
 }
 
-/** Its sessions do not echo. As in Chromium, `close` discards the datagrams that are not yet sent. */
+/** As in Chromium, `close` discards the datagrams that are not yet sent. */
 function createWebTransportClass(page: FakePage): unknown {
   return class FakeWebTransport {
     #isClosed = false;
     readonly ready = Promise.resolve();
     readonly closed = new Promise(() => undefined);
     readonly incomingUnidirectionalStreams = new ReadableStream();
+    #datagramCount = 0;
+    readonly #replies = new TransformStream<Uint8Array, Uint8Array>();
+    readonly #replyWriter = this.#replies.writable.getWriter();
     readonly datagrams = {
       maxDatagramSize: 1200,
-      readable: new ReadableStream(),
-      writable: new WritableStream({
-        write: () =>
-          void setTimeout(
-            () => (page.deliveredCount += Number(!this.#isClosed)),
-            0,
-          ),
+      readable: this.#replies.readable,
+      writable: new WritableStream<Uint8Array>({
+        write: (datagram) =>
+          void setTimeout(() => this.#echoDatagram(datagram), 0),
       }),
     };
+
+    constructor() {
+      page.webTransportCount++;
+    }
+
+    #echoDatagram(datagram: Uint8Array): void {
+      if (
+        !this.#isClosed &&
+        this.#datagramCount++ < page.maxSessionDatagramCount
+      ) {
+        page.deliveredCount++;
+        void this.#replyWriter.write(datagram);
+      }
+    }
 
     close(): void {
       this.#isClosed = true;
@@ -190,7 +207,8 @@ async function connectPage(
   options: Partial<FakePage> = {},
 ): Promise<FakePage> {
   const page = Object.assign(new FakePage(context), options);
-  await page.runSteps(500);
+  // WebTransport takes a second to replace the WebSocket.
+  await page.runSteps(page.hasWebTransport ? 1500 : 500);
   await page.runSteps(200, []);
   assert.equal(page.countOpenRoutes(), 3);
   [page.webSocketCount, page.deliveredCount] = [0, 0];
@@ -332,3 +350,58 @@ for (const hasWebTransport of [false, true]) {
     assert.equal(page.deliveredCount, 1);
   });
 }
+
+/** Sends to the leader for `durationMs`, and returns each interval of over two steps without an answer. */
+async function measureGaps(
+  page: FakePage,
+  durationMs: number,
+): Promise<number[]> {
+  const answerTimesMs = [performance.now()];
+  page.transport.onDatagram = () => void answerTimesMs.push(performance.now());
+  await page.runSteps(durationMs, [LEADER]);
+  return answerTimesMs
+    .map(
+      (timeMs, index) =>
+        (answerTimesMs[index + 1] ?? performance.now()) - timeMs,
+    )
+    .filter((gapMs) => gapMs > 2 * STEP_MS);
+}
+
+await test("a block of UDP in a match stalls for at most 300 ms, and WebTransport returns after it", async (context) => {
+  const page = await connectPage(context, { hasWebTransport: true });
+  page.maxSessionDatagramCount = 0;
+  const gapsMs = await measureGaps(page, 20_000);
+  assert.ok(
+    gapsMs.length === 1 && Math.max(...gapsMs) <= 300,
+    `gapsMs=${gapsMs.join()}`,
+  );
+  assert.equal(page.transport.getProtocol(LEADER), "WebSocket");
+  page.maxSessionDatagramCount = Infinity;
+  assert.deepEqual(await measureGaps(page, 20_000), []);
+  assert.equal(page.transport.getProtocol(LEADER), "WebTransport");
+});
+
+for (const maxSessionDatagramCount of [0, 10, 100]) {
+  await test(`WebTransport that passes ${maxSessionDatagramCount} datagrams is retried less and less often`, async (context) => {
+    const page = Object.assign(new FakePage(context), {
+      hasWebTransport: true,
+      maxSessionDatagramCount,
+    });
+    const gapsMs = await measureGaps(page, 300_000);
+    assert.ok(
+      page.webTransportCount <= 4,
+      `webTransportCount=${page.webTransportCount}`,
+    );
+    assert.ok(
+      gapsMs.length <= page.webTransportCount && Math.max(...gapsMs) <= 300,
+      `gapsMs=${gapsMs.join()}`,
+    );
+  });
+}
+
+await test("the WebSocket beside WebTransport carries a few datagrams, so that the gateway keeps it", async (context) => {
+  const page = await connectPage(context, { hasWebTransport: true });
+  await page.runSteps(25_000, [LEADER]);
+  const copyCount = page.deliveredCount - 25_000 / STEP_MS;
+  assert.ok(copyCount >= 2 && copyCount <= 6, `copyCount=${copyCount}`);
+});

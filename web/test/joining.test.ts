@@ -28,7 +28,7 @@ async function joinUntilFailure(hasGateways: boolean): Promise<string> {
     await new Promise(requestAnimationFrame);
     session.advance();
     const [event] = session.pollEvents();
-    if (event) {
+    if (event && event.kind !== "unreachable") {
       session.close();
       return event.kind === "failed" ? event.failure : event.kind;
     }

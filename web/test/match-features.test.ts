@@ -11,7 +11,7 @@ interface PlayerOptions {
 interface PlayerResult {
   /** Each command's frame, seat and text. */
   commands: string[];
-  /** Each seat event's kind and seat, and any failure. */
+  /** Each seat event's kind and seat, each pause, and any failure. */
   events: string[];
   metadata: string | undefined;
   firstSeatRttMs: number | undefined;
@@ -51,6 +51,9 @@ async function playMatch(options: PlayerOptions): Promise<PlayerResult> {
         events.push(`${event.kind} ${event.seat}`);
       } else if (event.kind === "failed") {
         events.push(event.failure);
+      } else if (event.kind === "paused" || event.kind === "unpaused") {
+        events.push(event.kind);
+        console.log(`${event.kind} ${session.info.localSeats[0]}`);
       }
     }
   }
@@ -109,6 +112,11 @@ await test("commands, a backfill and the outcome reach browser players through a
     );
     const successor = startPlayer(token);
     await waitForCommands(3);
+    await Promise.all([
+      page.waitForEvent("console", (message) => message.text() === "paused 0"),
+      cluster.callApi(`${path}/pause`, {}),
+    ]);
+    await cluster.callApi(`${path}/resume`, {});
     const { frame } = await cluster.callApi<{ frame: number }>(
       `${path}/commands`,
       { payload: "time" },
@@ -129,6 +137,7 @@ await test("commands, a backfill and the outcome reach browser players through a
         "seatReady 1",
       ],
     );
+    assert.ok(result.events.includes("paused"));
     assert.equal(result.metadata, "dōjō");
     assert.notEqual(result.firstSeatRttMs, undefined);
     const { outcome } = await cluster.callApi<{ outcome: unknown }>(
@@ -137,6 +146,7 @@ await test("commands, a backfill and the outcome reach browser players through a
     assert.deepEqual(outcome, {
       frame,
       text: "draw",
+      decided_by: "players",
       agreeing_seats: [0, 1],
       differing_seats: [],
       silent_seats: [],

@@ -90,13 +90,15 @@ export interface Cluster {
   gatewayUrls: Record<string, string>;
   /** Calls a path under /v1/rooms on a server that was not killed, and repeats it while that answers 503. */
   callApi<Reply>(path: string, body?: object): Promise<Reply>;
+  /** Returns the API's URL on a server that was not killed. */
+  getApiUrl(): string;
   killServer(serverId: number): void;
   stop(): Promise<void>;
 }
 
 /** Starts `framelog cluster` with gateways. */
-export async function startCluster(): Promise<Cluster> {
-  const child = spawn(PROGRAM, ["cluster", "--gateways"], {
+export async function startCluster(...flags: string[]): Promise<Cluster> {
+  const child = spawn(PROGRAM, ["cluster", "--gateways", ...flags], {
     stdio: ["ignore", "pipe", "inherit"],
   });
   const gatewayUrls: Record<string, string> = {};
@@ -134,6 +136,11 @@ export async function startCluster(): Promise<Cluster> {
           return JSON.parse(text) as Reply;
         }
       }
+    },
+    getApiUrl() {
+      const [server] = servers.values();
+      assert.ok(server, "framelog cluster printed no server");
+      return server.url;
     },
     killServer(serverId) {
       const server = servers.get(serverId);

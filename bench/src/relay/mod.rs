@@ -1,9 +1,11 @@
-//! The contenders other than framelog: minimal room relays, with no replication, disk or resending.
+//! The contenders other than framelog: minimal room relays, with no replication, disk or resending, and the
+//! [`floor`].
 //!
 //! A player sends one input per frame. When a relay has the four inputs of a frame, it sends them to the four players.
 //! The echo answers each input by itself. All of them use framelog's batched sockets and turns of 1 ms.
 
 mod enet;
+mod floor;
 mod players;
 mod renet;
 mod server;
@@ -28,6 +30,7 @@ pub fn get_room_deliveries(duration_s: u64) -> f64 {
 pub enum Transport {
     Echo,
     Enet,
+    Floor,
     Renet { is_tuned: bool },
 }
 
@@ -35,7 +38,7 @@ impl Transport {
     /// Returns how many rooms share one socket and one instance of the library.
     fn get_rooms_per_port(self) -> usize {
         match self {
-            Self::Echo => usize::MAX,
+            Self::Echo | Self::Floor => usize::MAX,
             // The libraries' limits are 4,095 and 1,024 connections.
             Self::Enet => 1023,
             Self::Renet { is_tuned: false } => 256,
@@ -46,7 +49,7 @@ impl Transport {
 
     fn create_server(self, address: SocketAddr, player_count: usize) -> Box<dyn Endpoint> {
         match self {
-            Self::Echo => unreachable!("the echo server has no endpoint"),
+            Self::Echo | Self::Floor => unreachable!("the {self:?} server has no endpoint"),
             Self::Enet => Box::new(enet::EnetEndpoint::create_server(player_count)),
             Self::Renet { is_tuned } => Box::new(renet::RenetServerEndpoint::new(address, player_count, is_tuned)),
         }
@@ -55,6 +58,7 @@ impl Transport {
     fn create_client(self, server_address: SocketAddr, client_id: u64) -> Box<dyn Endpoint> {
         match self {
             Self::Echo => Box::new(PlainClient(server_address)),
+            Self::Floor => Box::new(floor::FloorClient::new(server_address, client_id as u32)),
             Self::Enet => Box::new(enet::EnetEndpoint::create_client(server_address)),
             Self::Renet { is_tuned } => Box::new(renet::RenetClientEndpoint::new(server_address, client_id, is_tuned)),
         }
@@ -101,13 +105,20 @@ impl Endpoint for PlainClient {
     }
 }
 
-/// A player's message: the frame number, the player's index on its port, and the input. A relay's message is the
-/// frame number and four inputs.
+/// A player's message: the frame number, the player's index on its port, and the input.
 fn encode_input(frame: u32, player_index: u32, input: [u8; INPUT_BYTES]) -> [u8; 16] {
     let mut message = [0; 16];
     message[..4].copy_from_slice(&frame.to_le_bytes());
     message[4..8].copy_from_slice(&player_index.to_le_bytes());
     message[8..].copy_from_slice(&input);
+    message
+}
+
+/// A relay's message: the frame number and four inputs.
+fn encode_frame(frame: u32, inputs: &[[u8; INPUT_BYTES]; SEAT_COUNT]) -> [u8; 4 + SEAT_COUNT * INPUT_BYTES] {
+    let mut message = [0; _];
+    message[..4].copy_from_slice(&frame.to_le_bytes());
+    message[4..].copy_from_slice(inputs.as_flattened());
     message
 }
 

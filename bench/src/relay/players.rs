@@ -3,7 +3,6 @@
 
 use std::ops::Range;
 use std::path::PathBuf;
-use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -13,6 +12,7 @@ use framelog_runner::{ClientSockets, ReceivedDatagrams};
 use hdrhistogram::Histogram;
 use serde::{Deserialize, Serialize};
 
+use super::floor::FRAMES_PER_INPUT;
 use super::{
     Endpoint, INPUT_BYTES, SEAT_COUNT, ServerJob, TICK_HZ, Transport, encode_input, get_room_deliveries, split_u32,
 };
@@ -28,6 +28,8 @@ const DRAIN_FRAME_COUNT: u32 = 15;
 pub struct PlayersJob {
     pub servers: Vec<ServerJob>,
     pub shard_count: usize,
+    /// The players' addresses, unless the servers are on loopback.
+    pub player_network: Option<String>,
     pub duration_s: u64,
     pub seed: u64,
     pub report_path: PathBuf,
@@ -54,6 +56,8 @@ struct Checker {
     measured_frames: Range<u32>,
     wrong_frame_count: u64,
     latencies_us: Histogram<u64>,
+    /// Of the frames in which a roommate's input has changed. The floor defers the others.
+    undeferred_latencies_us: Histogram<u64>,
     tick_lateness_us: Histogram<u64>,
 }
 
@@ -69,7 +73,12 @@ impl Seat {
 
 impl Checker {
     fn build_input(&self, room_index: usize, seat_index: usize, frame: u32) -> [u8; INPUT_BYTES] {
-        let key = ((room_index * SEAT_COUNT + seat_index) as u64) << 32 | u64::from(frame);
+        let player_key = (room_index * SEAT_COUNT + seat_index) as u64;
+        // Each of the floor's players changes its input at a pseudorandom offset.
+        let offset = (player_key.wrapping_mul(0xd6e8_feb8_6659_fd93).swap_bytes().wrapping_mul(0x9e37_79b9_7f4a_7c15)
+            >> 40) as u32;
+        let input_number = if self.transport == Transport::Floor { (frame + offset) / FRAMES_PER_INPUT } else { frame };
+        let key = player_key << 32 | u64::from(input_number);
         (key ^ self.seed).wrapping_mul(0x9e37_79b9_7f4a_7c15).to_le_bytes()
     }
 
@@ -89,9 +98,16 @@ impl Checker {
             Transport::Echo => message == self.encode_message(seat, frame),
             _ => inputs == expected_inputs.as_flattened(),
         };
-        self.wrong_frame_count += u64::from(!is_correct);
-        if self.measured_frames.contains(&frame) {
-            self.latencies_us += self.start.elapsed().saturating_sub(get_due_time(frame, phase)).as_micros() as u64;
+        // The floor server repairs no loss, and all rooms start at once, before any next hop is known.
+        let is_excused = self.transport == Transport::Floor && (1..self.measured_frames.start).contains(&frame);
+        self.wrong_frame_count += u64::from(!is_correct && !is_excused);
+        if is_correct && self.measured_frames.contains(&frame) {
+            let latency_us = self.start.elapsed().saturating_sub(get_due_time(frame, phase)).as_micros() as u64;
+            self.latencies_us += latency_us;
+            let mut roommates = (0..SEAT_COUNT).filter(|&index| index != seat.player_index as usize % SEAT_COUNT);
+            if roommates.any(|index| expected_inputs[index] != self.build_input(seat.room_index, index, frame - 1)) {
+                self.undeferred_latencies_us += latency_us;
+            }
         }
     }
 }
@@ -117,14 +133,17 @@ pub fn run_players(job: &PlayersJob) -> Result<()> {
         shards.into_iter().map(|shard| shard.join().expect("a shard panicked")).collect::<Result<Vec<_>>>()
     })?;
     let latencies_us: Histogram<u64> = checkers.iter().map(|checker| checker.latencies_us.clone()).sum();
+    let undeferred_latencies_us: Histogram<u64> =
+        checkers.iter().map(|checker| checker.undeferred_latencies_us.clone()).sum();
     let tick_lateness_us: Histogram<u64> = checkers.iter().map(|checker| checker.tick_lateness_us.clone()).sum();
     let served_room_count = latencies_us.len() as f64 / get_room_deliveries(job.duration_s);
     let added_latency_p99_ms = latencies_us.value_at_quantile(0.99) as f64 / 1e3;
     let quality = Quality {
         served_room_count,
         is_correct: checkers.iter().all(|checker| checker.wrong_frame_count == 0),
+        added_latency_p50_ms: latencies_us.value_at_quantile(0.5) as f64 / 1e3,
         added_latency_p99_ms,
-        undeferred_latency_p99_ms: added_latency_p99_ms,
+        undeferred_latency_p99_ms: undeferred_latencies_us.value_at_quantile(0.99) as f64 / 1e3,
         pair_delay_ms: 0.0,
         missed_share: 1.0 - served_room_count / rooms.len() as f64,
         tick_lateness_p99_ms: tick_lateness_us.value_at_quantile(0.99) as f64 / 1e3,
@@ -141,13 +160,6 @@ impl Player {
     }
 }
 
-fn create_sockets() -> std::io::Result<ClientSockets> {
-    // Each call briefly takes the process's highest descriptor, so concurrent calls can fail.
-    static CREATION_LOCK: Mutex<()> = Mutex::new(());
-    let _guard = CREATION_LOCK.lock();
-    ClientSockets::new()
-}
-
 fn run_shard(job: &PlayersJob, seats: impl Iterator<Item = Seat>, start: Instant) -> Result<Checker> {
     let (transport, first_frame) = (job.servers[0].transport, (WARMUP.as_secs() * TICK_HZ) as u32);
     let mut checker = Checker {
@@ -157,9 +169,11 @@ fn run_shard(job: &PlayersJob, seats: impl Iterator<Item = Seat>, start: Instant
         measured_frames: first_frame..first_frame + (job.duration_s * TICK_HZ) as u32,
         wrong_frame_count: 0,
         latencies_us: Histogram::new(3)?,
+        undeferred_latencies_us: Histogram::new(3)?,
         tick_lateness_us: Histogram::new(3)?,
     };
-    let (mut sockets, mut players) = (create_sockets()?, Vec::new());
+    let network = job.player_network.as_deref().map(str::parse).transpose()?.unwrap_or_default();
+    let (mut sockets, mut players) = (ClientSockets::with_network(network)?, Vec::new());
     let mut indices_by_phase = vec![Vec::new(); PHASE_COUNT as usize];
     for (index, seat) in seats.enumerate() {
         let socket_id = SocketId(index as u32);
@@ -178,7 +192,7 @@ fn run_shard(job: &PlayersJob, seats: impl Iterator<Item = Seat>, start: Instant
     let setup_time = start.elapsed();
     for (frame, phase) in ticks.skip_while(|&(frame, phase)| get_due_time(frame, phase) < setup_time) {
         loop {
-            sockets.receive(1, &mut received)?;
+            let has_backlog = sockets.receive(1, &mut received)?;
             for (index, socket_id) in received.socket_ids.iter().enumerate() {
                 let player: &mut Player = &mut players[socket_id.0 as usize];
                 let (source, datagram) = received.datagrams.get_mut(index).expect("each socket id has a datagram");
@@ -190,7 +204,9 @@ fn run_shard(job: &PlayersJob, seats: impl Iterator<Item = Seat>, start: Instant
             }
             sockets.flush();
             let Some(remaining) = get_due_time(frame, phase).checked_sub(start.elapsed()) else { break };
-            std::thread::sleep(remaining.min(TURN_INTERVAL));
+            if !has_backlog {
+                std::thread::sleep(remaining.min(TURN_INTERVAL));
+            }
         }
         for &index in &indices_by_phase[phase as usize] {
             let player = &mut players[index];

@@ -1,6 +1,7 @@
 //! A relay process: one thread per core, each with its own ports.
 
-use std::net::SocketAddr;
+use std::net::{Ipv4Addr, SocketAddr};
+use std::path::PathBuf;
 use std::time::{Duration, Instant};
 
 use anyhow::Result;
@@ -8,9 +9,9 @@ use framelog_net::{BatchedUdpSocket, DatagramSocket, attach_xdp_sockets};
 use framelog_protocol::DatagramQueue;
 use serde::{Deserialize, Serialize};
 
-use super::{Endpoint, INPUT_BYTES, SEAT_COUNT, Transport, split_u32};
+use super::{Endpoint, INPUT_BYTES, SEAT_COUNT, Transport, encode_frame, floor, split_u32};
 
-const TURN_INTERVAL: Duration = Duration::from_millis(1);
+pub(super) const TURN_INTERVAL: Duration = Duration::from_millis(1);
 const MAX_BATCHES_PER_TURN: usize = 16;
 /// How many frames of a room can be incomplete at once.
 const OPEN_FRAME_COUNT: usize = 8;
@@ -22,6 +23,9 @@ pub struct ServerJob {
     pub thread_count: usize,
     pub rooms_per_thread: usize,
     pub uses_xdp: bool,
+    /// All servers, and the file for the WAL. Only the floor uses them.
+    pub server_ips: Vec<Ipv4Addr>,
+    pub data_path: PathBuf,
 }
 
 impl ServerJob {
@@ -88,17 +92,11 @@ impl Port {
             Some(endpoint) => endpoint.handle_datagram(source, datagram, output, handle_message),
             None => output.push(source, datagram),
         };
-        for _ in 0..MAX_BATCHES_PER_TURN {
-            if !socket.receive(handle_datagram)? {
-                break;
-            }
-        }
+        receive_datagrams(&mut **socket, handle_datagram)?;
         if let Some(endpoint) = endpoint {
             endpoint.advance(handle_message, output);
             for (connections, OpenFrame { frame, inputs, .. }) in rooms.complete_frames.drain(..) {
-                let mut message = [0; 4 + SEAT_COUNT * INPUT_BYTES];
-                message[..4].copy_from_slice(&frame.to_le_bytes());
-                message[4..].copy_from_slice(inputs.as_flattened());
+                let message = encode_frame(frame, &inputs);
                 connections.into_iter().for_each(|connection| endpoint.send_message(connection, &message, output));
             }
             endpoint.flush(output);
@@ -109,15 +107,40 @@ impl Port {
     }
 }
 
-/// Runs until the process is killed.
-pub fn run_server(job: &ServerJob) -> Result<()> {
-    let ports = job.list_ports();
-    let sockets = ports.iter().map(|(address, _)| BatchedUdpSocket::bind(*address)).collect::<Result<Vec<_>, _>>()?;
-    let sockets: Vec<Box<dyn DatagramSocket>> = match job.uses_xdp {
-        true => attach_xdp_sockets(sockets)?.into_iter().map(|socket| Box::new(socket) as _).collect(),
+pub(super) fn receive_datagrams(
+    socket: &mut dyn DatagramSocket,
+    handle_datagram: &mut dyn FnMut(SocketAddr, &mut [u8]),
+) -> Result<()> {
+    for _ in 0..MAX_BATCHES_PER_TURN {
+        if !socket.receive(handle_datagram)? {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Opens a socket for each of `addresses`, and tells the benchmark that the server is ready.
+pub(super) fn open_sockets(
+    job: &ServerJob,
+    addresses: impl IntoIterator<Item = SocketAddr>,
+) -> Result<Vec<Box<dyn DatagramSocket>>> {
+    let mut sockets = addresses.into_iter().map(BatchedUdpSocket::bind).collect::<Result<Vec<_>, _>>()?;
+    sockets.iter_mut().try_for_each(|socket| socket.enable_queue_polling().map(drop))?;
+    let sockets = match job.uses_xdp {
+        true => attach_xdp_sockets(sockets)?.sockets.into_iter().map(|socket| Box::new(socket) as _).collect(),
         false => sockets.into_iter().map(|socket| Box::new(socket) as _).collect(),
     };
     println!("ready");
+    Ok(sockets)
+}
+
+/// Runs until the process is killed.
+pub fn run_server(job: &ServerJob) -> Result<()> {
+    if job.transport == Transport::Floor {
+        return floor::run_floor_server(job);
+    }
+    let ports = job.list_ports();
+    let sockets = open_sockets(job, ports.iter().map(|(address, _)| *address))?;
     let mut sockets = sockets.into_iter().zip(ports.iter().map(|(_, room_count)| *room_count));
     std::thread::scope(|scope| {
         for _ in 0..job.thread_count {

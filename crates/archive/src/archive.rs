@@ -7,7 +7,6 @@ use framelog_fs::FileSystem;
 use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId};
 
 use crate::copies::{Body, Downloads, Evidence, Holders, Offer, OfferQueue, ReceivedOffer, Tracker, Uploads};
-use crate::feed_clock::FeedClock;
 use crate::files::Header;
 use crate::reader::{Reader, open_unstored_replay};
 use crate::scrubber::Scrubber;
@@ -18,7 +17,6 @@ use crate::{ArchiveFiles, Host, Membership, Message, ReadError};
 const MAINTENANCE_INTERVAL_US: u64 = 50_000;
 /// The timer resolution during transfers.
 const TICK_INTERVAL_US: u64 = 10_000;
-const MAX_EXPIRIES_PER_MAINTENANCE: usize = 1024;
 /// The time that a room's replicas get to write their own records, before they are offered a copy.
 const FIRST_OFFER_DELAY_MS: i64 = 1000;
 /// How long a reported age waits for the replica that follows it.
@@ -27,6 +25,7 @@ const REPORT_LIFETIME_MS: i64 = 60_000;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ArchiveMetrics {
     pub record_count: usize,
+    pub unexported_count: usize,
     /// The records that lack two copies on other running servers or one in a running zone, plus those whose local copy
     /// is damaged.
     pub under_replicated_count: usize,
@@ -61,12 +60,11 @@ impl Context<'_> {
 
 /// `now_us` is monotonic in every call.
 pub struct Archive {
-    local_id: NodeId,
-    store: Store,
+    pub(crate) local_id: NodeId,
+    pub(crate) store: Store,
     write_queue: WriteQueue,
     reader: Reader,
     scrubber: Scrubber,
-    feed_clock: FeedClock,
     /// It has every room of `store` and `write_queue`.
     tracker: Tracker,
     uploads: Uploads,
@@ -80,7 +78,6 @@ pub struct Archive {
 
 impl Archive {
     pub fn new(now_us: u64, local: Member, retention_us: u64, files: ArchiveFiles) -> Self {
-        let feed_clock = FeedClock::new(local.id, retention_us, &files);
         let (store, mut tracker) = (Store::new(files, retention_us, now_us), Tracker::new(local));
         for header in store.iter_records(None).map(|record| &record.header) {
             let member_ids = header.holder_ids.iter().map(|&node_id| MemberId { node_id, boot_id: BootId::UNKNOWN });
@@ -92,7 +89,6 @@ impl Archive {
             write_queue: WriteQueue::default(),
             reader: Reader::default(),
             scrubber: Scrubber::default(),
-            feed_clock,
             tracker,
             uploads: Uploads::new(local.id.boot_id.0),
             downloads: Downloads::default(),
@@ -116,7 +112,9 @@ impl Archive {
         let holders = Holders::from_member_ids(placement_key, other_ids);
         let end_ms = self.reported_ends.remove(&room_id).map_or(self.store.get_clock_ms(), |end| end.end_ms);
         let (result, holder_ids) = (result.into(), holders.iter_node_ids().collect());
-        self.write_queue.insert_room(Header { room_id, result, replay_bytes: 0, end_ms, placement_key, holder_ids });
+        let retention_s = Some(self.store.get_local_retention_s());
+        let header = Header { room_id, result, replay_bytes: 0, end_ms, placement_key, holder_ids, retention_s };
+        self.write_queue.insert_room(header);
         self.tracker.set_holders(room_id, holders);
     }
 
@@ -129,10 +127,6 @@ impl Archive {
             let end_ms = known_end_ms.min(report_ms - i64::from(age_s) * 1000);
             self.reported_ends.insert(room_id, ReportedEnd { end_ms, report_ms });
         }
-    }
-
-    pub fn has_reported_age(&self, room_id: RoomId) -> bool {
-        self.reported_ends.contains_key(&room_id)
     }
 
     /// Limits the optional copies until the next call to `byte_count` bytes. A copy is optional if the record has two
@@ -161,18 +155,28 @@ impl Archive {
         self.tracker.get_holders(room_id).is_some()
     }
 
-    /// Returns whether another node's record of the room has been requested. It will replace a local one.
-    pub fn is_downloading(&self, room_id: RoomId) -> bool {
-        self.downloads.contains_room(room_id)
+    /// Deletes the room's record. Nothing else does, whatever its retention.
+    pub fn expire_room(&mut self, room_id: RoomId) {
+        self.store.expire_room(room_id);
+        self.tracker.remove_room(room_id);
+        self.write_queue.remove_room(room_id);
     }
 
-    /// Returns whether the room's retention has ended. It stays true while [`Host::has_replica`] is, across restarts.
-    pub fn has_expired(&self, room_id: RoomId) -> bool {
-        if let Some(lifetime_us) = self.get_lifetime_us(room_id) {
-            return lifetime_us == 0;
+    /// Gives up a record that is not stored yet, because its entries cannot be read.
+    pub fn cancel_write(&mut self, room_id: RoomId) {
+        if self.store.get_record(room_id).is_none() {
+            self.tracker.remove_room(room_id);
+            self.write_queue.remove_room(room_id);
         }
-        self.store.is_listed_as_expired(room_id)
-            || self.reported_ends.get(&room_id).is_some_and(|end| self.store.get_lifetime_us(end.end_ms) == 0)
+    }
+
+    /// Returns whether the room's record was expired, or another node has reported an age beyond the local retention. It
+    /// stays true while [`Host::has_replica`] is.
+    pub fn has_expired(&self, room_id: RoomId) -> bool {
+        let max_end_ms = self.store.get_clock_ms() - i64::from(self.store.get_local_retention_s()) * 1000;
+        !self.contains_room(room_id)
+            && (self.store.is_listed_as_expired(room_id)
+                || self.reported_ends.get(&room_id).is_some_and(|end| end.end_ms <= max_end_ms))
     }
 
     /// Returns the rooms whose records are on the disk.
@@ -192,38 +196,18 @@ impl Archive {
 
     /// Returns the rest of the room's retention, as of the latest call that was given the time.
     pub fn get_lifetime_us(&self, room_id: RoomId) -> Option<u64> {
-        Some(self.store.get_lifetime_us(find_header(&self.store, &self.write_queue, room_id)?.end_ms))
+        Some(self.store.get_lifetime_us(find_header(&self.store, &self.write_queue, room_id)?))
+    }
+
+    /// Returns the retention that the room's record was first stored with, on whichever node.
+    pub fn get_retention_s(&self, room_id: RoomId) -> Option<u32> {
+        find_header(&self.store, &self.write_queue, room_id)?.retention_s
     }
 
     /// Returns the retention that has passed since the room ended, as of the same call.
     pub fn get_age_us(&self, room_id: RoomId) -> Option<u64> {
         let end_ms = find_header(&self.store, &self.write_queue, room_id)?.end_ms;
         Some((self.store.get_clock_ms().saturating_sub(end_ms).max(0) as u64).saturating_mul(1000))
-    }
-
-    /// Returns the age of the oldest record, or 0.
-    pub fn get_max_age_us(&self) -> u64 {
-        self.store.get_oldest_room_id().and_then(|room_id| self.get_age_us(room_id)).unwrap_or(0)
-    }
-
-    /// Starts the clock of [`Self::read_feed_clock_ms`].
-    pub fn start_feed_clock(&mut self, now_us: u64, wall_clock_ms: i64) {
-        self.feed_clock.start_clock(now_us, wall_clock_ms);
-    }
-
-    /// While `is_cluster_older` than this run, the feed clock asks running nodes for their readings.
-    pub fn set_cluster_older(&mut self, is_cluster_older: bool) {
-        self.feed_clock.is_cluster_older = is_cluster_older;
-    }
-
-    /// Returns a time that no restart sets back, unless all disks are emptied together.
-    pub fn read_feed_clock_ms(&mut self, now_us: u64) -> Option<i64> {
-        self.feed_clock.read_clock_ms(now_us)
-    }
-
-    /// Returns an age on the feed clock below which no result has expired, even under a retention that was shorter.
-    pub fn get_min_expired_age_ms(&self, now_us: u64) -> u64 {
-        self.feed_clock.get_min_expired_age_ms(now_us).unsigned_abs()
     }
 
     pub fn set_time(&mut self, now_us: u64) {
@@ -302,10 +286,16 @@ impl Archive {
             + self.tracker.count_awaiting_first_copy(unwritable_ids, membership)
     }
 
+    /// Returns the running members that lack a record which an earlier run of their node held, and which needs a copy.
+    pub fn list_unconfirmed_holders(&self, membership: &dyn Membership) -> Vec<MemberId> {
+        self.tracker.list_unconfirmed_holders(membership)
+    }
+
     pub fn get_metrics(&self, membership: &dyn Membership) -> ArchiveMetrics {
         let damaged_count = self.store.get_damaged_room_ids().len();
         ArchiveMetrics {
             record_count: self.tracker.get_room_count(),
+            unexported_count: self.store.unexported_ids.as_ref().map_or(0, |ids| ids.len()),
             under_replicated_count: self.tracker.count_under_replicated(membership) + damaged_count,
             error_total: self.store.get_error_total(),
             uploaded_byte_total: self.uploads.get_stored_byte_total(),
@@ -339,10 +329,6 @@ impl Archive {
                 let received = ReceivedOffer { sender: *sender, transfer_id, offer, min_verified_ms };
                 self.answer_offer(now_us, host, membership, received);
             }
-            Body::FeedClock { clock_ms, is_reply, min_expired_age_ms } => {
-                self.feed_clock.handle_message(now_us, host, sender, clock_ms, is_reply);
-                self.feed_clock.raise_expiry_limit(now_us, min_expired_age_ms);
-            }
             Body::Chunk { .. } | Body::Piece { .. } => self.downloads.handle_message(context, sender, message),
             _ => self.uploads.handle_message(context, &mut self.tracker, &self.write_queue, sender, message),
         }
@@ -373,12 +359,8 @@ impl Archive {
             return context.send_message(&sender, transfer_id, Body::Refusal);
         }
         let requested = self.downloads.accept_offer(context, &sender, transfer_id, received.offer, missing);
-        let retention_ms = context.store.get_retention_ms();
-        let answer = requested.map_or(Body::Wait { verified_chunk_total: None }, |requested| Body::Answer {
-            stored,
-            requested,
-            retention_ms,
-        });
+        let answer =
+            requested.map_or(Body::Wait { verified_chunk_total: None }, |requested| Body::Answer { stored, requested });
         context.send_message(&sender, transfer_id, answer);
     }
 
@@ -438,19 +420,11 @@ impl Archive {
 
     fn run_maintenance(&mut self, now_us: u64, host: &mut dyn Host, membership: &dyn Membership) {
         self.next_maintenance_us = (now_us + 1).next_multiple_of(MAINTENANCE_INTERVAL_US);
-        let mut expired_room_ids = self.write_queue.retry_failed_rooms(now_us, &self.store);
-        expired_room_ids.iter().for_each(|room_id| self.store.expire_room(*room_id));
-        let expired_records = std::iter::from_fn(|| self.store.remove_expired_record());
-        expired_room_ids.extend(expired_records.take(MAX_EXPIRIES_PER_MAINTENANCE));
-        for room_id in expired_room_ids {
-            self.tracker.remove_room(room_id);
-            self.write_queue.remove_room(room_id);
-        }
+        self.write_queue.retry_failed_rooms(now_us);
         self.store.retain_expired_rooms(|room_id| host.has_replica(room_id));
         let oldest_report_ms = self.store.get_clock_ms() - REPORT_LIFETIME_MS;
         self.reported_ends.retain(|room_id, end| end.report_ms > oldest_report_ms || host.has_replica(*room_id));
         self.store.advance(host.get_file_queue());
-        self.feed_clock.advance(now_us, host, membership, self.tracker.get_room_count() > 0);
         self.scrubber.advance(now_us, host.get_file_queue(), &mut self.store);
         for record in self.store.get_unindexed_room_ids().iter().filter_map(|room_id| self.store.get_record(*room_id)) {
             if self.write_queue.get_header(record.header.room_id).is_none() {

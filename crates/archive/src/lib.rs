@@ -1,4 +1,4 @@
-//! The results and replays of ended rooms, until their retention ends.
+//! The results and replays of ended rooms, until the node expires them.
 //!
 //! A *record* is one room's result and replay. Each replica of a room appends its record to a *pack* file, and then
 //! makes sure that two other servers have acknowledged a copy. [`Archive`] performs no I/O itself: messages go through
@@ -6,7 +6,7 @@
 
 mod archive;
 mod copies;
-mod feed_clock;
+mod export;
 mod files;
 mod host;
 mod migration;
@@ -18,6 +18,7 @@ mod write_queue;
 
 pub use archive::{Archive, ArchiveMetrics};
 pub use copies::Message;
+pub use export::{ExportCursor, PendingExport};
 pub use files::ArchiveFiles;
 pub use host::{Host, Membership};
 pub use reader::ReadError;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use framelog_file_queue::{Cost, FileQueue, FileTask, Priority};
 use framelog_protocol::RoomId;
 
-use crate::files::{ArchiveFiles, ClockFile, PackWriter, Record, can_open_packs, remove_pack};
+use crate::files::{ArchiveFiles, ClockFile, Header, PackWriter, Record, can_open_packs, remove_pack};
 
 /// How often the clock is stored and unused packs are removed. That job also shows whether the disk works.
 const UPKEEP_INTERVAL_MS: i64 = 1000;
@@ -20,6 +20,7 @@ const UPKEEP_INTERVAL_MS: i64 = 1000;
 const FAILURE_DURATION_MS: i64 = 2 * UPKEEP_INTERVAL_MS;
 /// How many times in one retention period the open packs are closed. A pack is removed when its last record expires.
 const ROTATIONS_PER_RETENTION: i64 = 32;
+const MAX_VISITED_EXPIRED_COUNT: usize = 1024;
 
 enum Maintenance {
     Idle(ClockFile),
@@ -42,15 +43,17 @@ pub(crate) struct Store {
     clock_offset_ms: i64,
     records: BTreeMap<RoomId, StoredRecord>,
     revision: u64,
-    expiry_order: BTreeSet<(i64, RoomId)>,
+    /// The records that this run has not seen in the object store, if there is one.
+    pub unexported_ids: Option<BTreeSet<RoomId>>,
     /// The records whose replay failed its latest read. Their results are still served.
     damaged_room_ids: BTreeSet<RoomId>,
     newly_damaged_room_ids: Vec<RoomId>,
     /// The records whose replay is intact and whose index entry is not. They are served, and must be written again.
     unindexed_room_ids: BTreeSet<RoomId>,
     /// The expired rooms that still have a local replica, each with its pack, if any. The pack is kept, so that the next
-    /// run does not archive the replica again either.
+    /// run does not take the replica for a new end.
     expired_rooms: BTreeMap<RoomId, Option<u64>>,
+    next_expired_room_id: RoomId,
     /// The records and the `expired_rooms` in each pack, plus one while it has a writer.
     reference_counts: BTreeMap<u64, usize>,
     unreferenced_pack_ids: Vec<u64>,
@@ -61,6 +64,7 @@ pub(crate) struct Store {
     /// Packs with a lower id take no further batch.
     first_open_pack_id: u64,
     rotation_ms: i64,
+    has_expired_open_pack: bool,
     /// It is `None` only inside [`Self::advance`].
     maintenance: Option<Maintenance>,
     maintenance_start_ms: i64,
@@ -79,11 +83,12 @@ impl Store {
             clock_offset_ms: files.clock_ms - convert_to_ms(now_us),
             records: BTreeMap::new(),
             revision: 0,
-            expiry_order: BTreeSet::new(),
+            unexported_ids: None,
             damaged_room_ids: BTreeSet::new(),
             newly_damaged_room_ids: Vec::new(),
             unindexed_room_ids: BTreeSet::new(),
             expired_rooms: BTreeMap::new(),
+            next_expired_room_id: RoomId(0),
             reference_counts: BTreeMap::new(),
             unreferenced_pack_ids: Vec::new(),
             unreadable_packs: (files.unreadable_pack_ids, files.clock_ms.saturating_add(convert_to_ms(retention_us))),
@@ -91,6 +96,7 @@ impl Store {
             next_pack_id: files.next_pack_id,
             first_open_pack_id: files.next_pack_id,
             rotation_ms: files.clock_ms,
+            has_expired_open_pack: false,
             maintenance: Some(Maintenance::Idle(files.clock_file)),
             maintenance_start_ms: files.clock_ms,
             error_ms: None,
@@ -109,13 +115,15 @@ impl Store {
         self.clock_ms
     }
 
-    pub fn get_retention_ms(&self) -> i64 {
-        self.retention_ms
+    /// Returns the retention of the records that this node creates or imports.
+    pub fn get_local_retention_s(&self) -> u32 {
+        (self.retention_ms / 1000) as u32
     }
 
-    /// Returns how long a room that ended at `end_ms` is still kept.
-    pub fn get_lifetime_us(&self, end_ms: i64) -> u64 {
-        (end_ms.saturating_sub(self.clock_ms).saturating_add(self.retention_ms).max(0) as u64).saturating_mul(1000)
+    /// Returns the rest of a record's retention.
+    pub fn get_lifetime_us(&self, header: &Header) -> u64 {
+        let retention_ms = header.retention_s.map_or(self.retention_ms, |seconds| i64::from(seconds) * 1000);
+        (header.end_ms.saturating_sub(self.clock_ms).saturating_add(retention_ms).max(0) as u64).saturating_mul(1000)
     }
 
     pub fn get_directory(&self) -> &Arc<Path> {
@@ -139,10 +147,6 @@ impl Store {
     pub fn iter_records(&self, previous_room_id: Option<RoomId>) -> impl Iterator<Item = &Record> {
         let start = previous_room_id.map_or(Bound::Unbounded, Bound::Excluded);
         self.records.range((start, Bound::Unbounded)).map(|(_, stored)| &stored.record)
-    }
-
-    pub fn get_oldest_room_id(&self) -> Option<RoomId> {
-        self.expiry_order.first().map(|(_, room_id)| *room_id)
     }
 
     pub fn replace_result(&mut self, room_id: RoomId, result: Box<[u8]>) {
@@ -240,15 +244,11 @@ impl Store {
         Some(room_ids)
     }
 
-    /// Removes the oldest record if its retention has ended.
-    pub fn remove_expired_record(&mut self) -> Option<RoomId> {
-        let &(_, room_id) = self.expiry_order.first().filter(|(end_ms, _)| self.get_lifetime_us(*end_ms) == 0)?;
-        self.expire_room(room_id);
-        Some(room_id)
-    }
-
     /// Removes the room's record, if any, and lists the room as expired until [`Self::retain_expired_rooms`] drops it.
     pub fn expire_room(&mut self, room_id: RoomId) {
+        // A pack with a writer is not removed.
+        self.has_expired_open_pack |=
+            self.get_record(room_id).is_some_and(|record| record.pack_id >= self.first_open_pack_id);
         let pack_id = self.remove_record(room_id);
         if let Some(earlier_pack_id) = self.expired_rooms.insert(room_id, pack_id).flatten() {
             self.release_pack(earlier_pack_id);
@@ -259,15 +259,21 @@ impl Store {
         self.expired_rooms.contains_key(&room_id)
     }
 
+    /// Each call continues a pass over the expired rooms, of which an early expiry can make tens of thousands.
     pub fn retain_expired_rooms(&mut self, is_retained: impl Fn(RoomId) -> bool) {
-        let (retained, dropped): (BTreeMap<_, _>, _) =
-            std::mem::take(&mut self.expired_rooms).into_iter().partition(|(room_id, _)| is_retained(*room_id));
-        self.expired_rooms = retained;
-        dropped.into_values().flatten().for_each(|pack_id| self.release_pack(pack_id));
+        let mut room_ids = self.expired_rooms.range(self.next_expired_room_id..).map(|(room_id, _)| *room_id);
+        let dropped_ids =
+            Vec::from_iter(room_ids.by_ref().take(MAX_VISITED_EXPIRED_COUNT).filter(|id| !is_retained(*id)));
+        self.next_expired_room_id = room_ids.next().unwrap_or(RoomId(0));
+        for room_id in dropped_ids {
+            self.expired_rooms.remove(&room_id).flatten().into_iter().for_each(|pack_id| self.release_pack(pack_id));
+        }
     }
 
     pub fn advance(&mut self, file_queue: &mut FileQueue) {
-        if self.clock_ms >= self.rotation_ms + self.retention_ms / ROTATIONS_PER_RETENTION {
+        let interval_ms =
+            if self.has_expired_open_pack { UPKEEP_INTERVAL_MS } else { self.retention_ms / ROTATIONS_PER_RETENTION };
+        if self.clock_ms >= self.rotation_ms + interval_ms {
             self.rotate_packs();
         }
         if self.clock_ms >= self.unreadable_packs.1 {
@@ -311,17 +317,19 @@ impl Store {
     }
 
     fn rotate_packs(&mut self) {
-        (self.first_open_pack_id, self.rotation_ms) = (self.next_pack_id, self.clock_ms);
+        (self.first_open_pack_id, self.rotation_ms, self.has_expired_open_pack) =
+            (self.next_pack_id, self.clock_ms, false);
         std::mem::take(&mut self.idle_writers).into_iter().for_each(|writer| self.release_writer(writer));
     }
 
-    fn insert_record(&mut self, record: Record, verified_ms: Option<i64>) {
+    fn insert_record(&mut self, mut record: Record, verified_ms: Option<i64>) {
+        record.header.retention_s.get_or_insert(self.get_local_retention_s());
         let room_id = record.header.room_id;
         *self.reference_counts.entry(record.pack_id).or_default() += 1;
         if let Some(pack_id) = self.remove_record(room_id) {
             self.release_pack(pack_id);
         }
-        self.expiry_order.insert((record.header.end_ms, room_id));
+        self.unexported_ids.iter_mut().for_each(|ids| _ = ids.insert(room_id));
         self.revision += 1;
         self.records.insert(room_id, StoredRecord { record, revision: self.revision, verified_ms });
     }
@@ -329,7 +337,7 @@ impl Store {
     /// Returns the record's pack, whose reference the caller takes over.
     fn remove_record(&mut self, room_id: RoomId) -> Option<u64> {
         let record = self.records.remove(&room_id)?.record;
-        self.expiry_order.remove(&(record.header.end_ms, room_id));
+        self.unexported_ids.iter_mut().for_each(|ids| _ = ids.remove(&room_id));
         self.damaged_room_ids.remove(&room_id);
         self.unindexed_room_ids.remove(&room_id);
         Some(record.pack_id)

@@ -1,5 +1,5 @@
 //! Writes the records of the rooms that end on the local node. A waiting room holds no copy of its replay, so any
-//! number of rooms can wait, and a failed write is repeated until the room's retention ends. It also writes a
+//! number of rooms can wait, and a failed write is repeated until the room is expired. It also writes a
 //! stored record again if its index entry is corrupt.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
@@ -73,17 +73,10 @@ impl WriteQueue {
         (self.write.is_none() && !self.queue.is_empty()).then_some(self.next_batch_us)
     }
 
-    /// Queues the failed rooms again, and returns those that it dropped because their retention has ended.
-    pub fn retry_failed_rooms(&mut self, now_us: u64, store: &Store) -> Vec<RoomId> {
-        if now_us < self.next_retry_us {
-            return Vec::new();
+    pub fn retry_failed_rooms(&mut self, now_us: u64) {
+        if now_us >= self.next_retry_us {
+            self.queue.extend(std::mem::take(&mut self.failed_room_ids));
         }
-        let (expired, retained): (Vec<_>, _) = std::mem::take(&mut self.failed_room_ids)
-            .into_iter()
-            .partition(|room_id| store.get_lifetime_us(self.headers[room_id].end_ms) == 0);
-        self.queue.extend(retained);
-        expired.iter().for_each(|room_id| self.remove_room(*room_id));
-        expired
     }
 
     pub fn advance(&mut self, now_us: u64, host: &mut dyn Host, store: &mut Store) {

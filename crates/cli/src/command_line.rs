@@ -14,18 +14,24 @@ const SECRET_OPTIONS: [[&str; 2]; 2] = [["api_key", "api_key_file"], ["cluster_s
 /// Call it before any thread is started.
 pub fn parse_arguments<T: CommandFactory + FromArgMatches>() -> T {
     trim_variables();
-    let (mut command, arguments) = (T::command(), Vec::from_iter(std::env::args_os().map(trim_argument)));
+    let (command, arguments) = (T::command(), Vec::from_iter(std::env::args_os().map(trim_argument)));
     let matches =
         command.clone().try_get_matches_from(&arguments).unwrap_or_else(|error| redact_stray_value(error).exit());
-    if let Some((name, matches)) = matches.subcommand() {
-        let flags = matches.ids().filter(|id| matches.value_source(id.as_str()) == Some(ValueSource::CommandLine));
-        for id in flags.filter_map(|id| SECRET_OPTIONS.iter().find(|pair| pair.contains(&id.as_str()))).flatten() {
-            // Only some subcommands have both forms.
-            let remove_variable = |option: clap::Arg| if option.get_id() == id { option.env(None) } else { option };
-            command = command.mut_subcommand(name, |subcommand| subcommand.mut_args(remove_variable));
-        }
-    }
+    let command = remove_overridden_variables(command, &matches);
     T::from_arg_matches(&command.get_matches_from(arguments)).unwrap_or_else(|error| error.exit())
+}
+
+/// Removes the environment variables of each secret that `matches` has as a flag, in `command` and its subcommands.
+fn remove_overridden_variables(mut command: clap::Command, matches: &clap::ArgMatches) -> clap::Command {
+    let flags = matches.ids().filter(|id| matches.value_source(id.as_str()) == Some(ValueSource::CommandLine));
+    for id in flags.filter_map(|id| SECRET_OPTIONS.iter().find(|pair| pair.contains(&id.as_str()))).flatten() {
+        // Only some subcommands have both forms.
+        command = command.mut_args(|option| if option.get_id() == id { option.env(None) } else { option });
+    }
+    match matches.subcommand() {
+        Some((name, matches)) => command.mut_subcommand(name, |command| remove_overridden_variables(command, matches)),
+        None => command,
+    }
 }
 
 /// Clap reads the variables by itself, and has no hook between that and parsing their values.

@@ -6,12 +6,14 @@
 extern crate anstream;
 
 mod allocator;
+mod api_client;
 mod command_line;
 mod commands;
 #[cfg(feature = "lab")]
 mod options;
 #[cfg(feature = "lab")]
 mod progress;
+mod table;
 
 use std::process::ExitCode;
 

@@ -4,7 +4,7 @@ use std::process::Command;
 
 const KEY: &str = "7305918264471530982246";
 /// The first error after the secrets were accepted. It keeps each test from starting a server.
-const MISSING_ID_ERROR: &str = "--id is required";
+const ZONE_ERROR: &str = "--zone must have";
 
 /// Returns standard error of `framelog serve`, run in a directory where `file` has `file_text`.
 fn get_serve_error(arguments: &[&str], variables: &[(&str, &str)], file_text: &str) -> String {
@@ -12,7 +12,8 @@ fn get_serve_error(arguments: &[&str], variables: &[(&str, &str)], file_text: &s
     std::fs::write(directory.path().join("file"), file_text).unwrap();
     let mut command = Command::new(env!("CARGO_BIN_EXE_framelog"));
     command.current_dir(&directory).env_clear().envs(variables.iter().copied());
-    let output = command.args(["serve", "--cluster-secret=0123456789abcdef"]).args(arguments).output().unwrap();
+    let output =
+        command.args(["serve", "--cluster-secret=0123456789abcdef", "--zone=?"]).args(arguments).output().unwrap();
     assert_eq!(output.status.code(), Some(2));
     String::from_utf8(output.stderr).unwrap()
 }
@@ -34,7 +35,7 @@ fn flag_overrides_the_variable_of_the_other_form() {
         (&format!("--api-key={KEY}"), ("FRAMELOG_API_KEY_FILE", "missing")),
     ] {
         let error = get_serve_error(&[argument], &[variable], KEY);
-        assert!(error.contains(MISSING_ID_ERROR), "{error}");
+        assert!(error.contains(ZONE_ERROR), "{error}");
     }
     assert!(get_serve_error(&["--api-key-file=file", "--api-key", KEY], &[], KEY).contains("exclude each other"));
 }

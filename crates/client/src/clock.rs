@@ -4,7 +4,7 @@
 //! origin at which one datagram would have arrived exactly on time. The latest recent origin belongs to the fastest
 //! datagram, and so to the path's base delay. The clock aims earlier than that by a margin which covers most of this
 //! client's own jitter. It moves earlier quickly, because a late input holds up the room, and later reluctantly,
-//! because every tick's worth of slowing is a frame that the player does not get. See `journal/time-sync.md`.
+//! because every tick's worth of slowing is a frame that the player does not get. See `journal/netcode/time-sync.md`.
 
 use framelog_protocol::{Cadence, RoomSettings, Timing};
 
@@ -25,7 +25,7 @@ const MIN_MARGIN_PERCENT: i64 = 40;
 /// The share of downstream delays, in percent, that the wait tolerance allows for.
 const LATENCY_PERCENTILE: i64 = 90;
 /// The time from closing a frame to committing it, which the wait tolerance allows for.
-const COMMIT_ALLOWANCE_US: i64 = 4000;
+const COMMIT_MARGIN_US: i64 = 4000;
 /// This many consecutive datagrams, each delayed by this share of the margin, are a slower route and not jitter.
 const ROUTE_CHANGE_MARGIN_PERCENT: i64 = 120;
 const ROUTE_CHANGE_TICK_COUNT: u32 = 10;
@@ -164,6 +164,14 @@ impl TickClock {
         self.latency_limit_us = self.settings.get_frame_time_us(latency_limit_frames) as i64;
     }
 
+    /// Takes in how many frames are due together, which is more than the room's setting while its leader is overloaded.
+    pub fn set_frames_per_datagram(&mut self, frame_count: u32) {
+        if frame_count < std::mem::replace(&mut self.settings.frames_per_datagram, frame_count) {
+            // They have measured the leader's queues, and would take a minute to forget them.
+            (self.uplink_jitter_us, self.downlink_jitter_us, self.missed_run_margin_us) = Default::default();
+        }
+    }
+
     /// Returns how much earlier than the fastest datagram needs an input is sent.
     pub fn get_margin_us(&self) -> i64 {
         let base_rtt_us = self.schedule.as_ref().map_or(0, Schedule::get_base_rtt_us);
@@ -190,7 +198,7 @@ impl TickClock {
         let Some(schedule) = &self.schedule else { return 0 };
         let latency_us = -schedule.base_receipt_us.get() - schedule.origin_us + self.downlink_jitter_us.get();
         let pairing_us = i64::from(self.settings.frames_per_datagram - 1) * self.tick_us;
-        (self.latency_limit_us - latency_us - pairing_us - COMMIT_ALLOWANCE_US).max(0) as u64
+        (self.latency_limit_us - latency_us - pairing_us - COMMIT_MARGIN_US).max(0) as u64
     }
 
     pub fn get_wait_tolerance_2ms(&self) -> u8 {
@@ -253,9 +261,14 @@ impl TickClock {
         false
     }
 
+    /// Stops the ticks until the next [`Self::handle_timing`].
+    pub fn clear_schedule(&mut self) {
+        self.schedule = None;
+    }
+
     /// Returns a deadline before the first tick, which only shows whether the game meets deadlines.
     pub fn get_pace_probe_us(&self) -> Option<u64> {
-        self.pace_probe_us.filter(|_| self.tick_count == 0)
+        self.pace_probe_us.filter(|_| self.tick_count == 0 && self.schedule.is_some())
     }
 
     fn probe_pace(&mut self, now_us: u64) {

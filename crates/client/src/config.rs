@@ -1,5 +1,7 @@
 //! The parameters that a game chooses for its session.
 
+use crate::SettingsError;
+
 pub(crate) const MAX_PREDICTION_WINDOW_FRAMES: u32 = 240;
 pub(crate) const MAX_INPUT_DELAY_FRAMES: u32 = 30;
 const MAX_CATCH_UP_FRAMES: u32 = 100_000;
@@ -37,6 +39,13 @@ pub struct ConfigError {
     pub value: u32,
     pub minimum: u32,
     pub maximum: u32,
+}
+
+impl From<SettingsError> for ConfigError {
+    fn from(SettingsError { field, value, minimum, maximum }: SettingsError) -> Self {
+        let [value, minimum, maximum] = [value, minimum, maximum].map(|number| number.try_into().unwrap_or(u32::MAX));
+        Self { field, value, minimum, maximum }
+    }
 }
 
 pub(crate) fn check_range(field: &'static str, value: u32, minimum: u32, maximum: u32) -> Result<(), ConfigError> {

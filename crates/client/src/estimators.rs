@@ -49,7 +49,8 @@ impl PercentileEstimate {
 }
 
 /// The margin that a link needs if its inputs are missed often. The jitter estimate is too low for such a link, because
-/// the server reports only the newest, least delayed datagram of a burst. See `journal/margin-from-missed-inputs.md`.
+/// the server reports only the newest, least delayed datagram of a burst. See
+/// `journal/netcode/margin-from-missed-inputs.md`.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct MissedRunMargin {
     value_us: i64,

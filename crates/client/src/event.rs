@@ -1,5 +1,6 @@
 //! What a session tells the game besides requests: its state, events and terminal errors.
 
+use std::fmt;
 use std::net::SocketAddr;
 
 use framelog_protocol::{Refusal, SeatSet, WIRE_VERSION};
@@ -25,6 +26,25 @@ pub enum SessionState {
     Failed(SessionError),
 }
 
+/// How a session's datagrams reach the servers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[non_exhaustive]
+pub enum Transport {
+    #[default]
+    Udp,
+    /// Through the servers' gateways. A lost packet delays the later ones, so play is worse on a lossy link.
+    WebSocket,
+}
+
+impl fmt::Display for Transport {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Self::Udp => "UDP",
+            Self::WebSocket => "WebSocket",
+        })
+    }
+}
+
 /// An advisory notification. A game that ignores events still simulates the correct history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[non_exhaustive]
@@ -39,12 +59,20 @@ pub enum Event {
     Interrupted,
     /// A server was heard again after [`Event::Interrupted`].
     Resumed,
+    /// The backend has paused the match. The game gets no new frame, and must keep running its loop.
+    Paused,
+    /// The match continues in about 200 ms.
+    Unpaused,
     /// The match ended after `frame_count` frames, all of which were handed to the game.
     Ended { frame_count: u32 },
     /// The players' checksums first differ at `frame`. The event is repeated when further seats join `minority_seats`.
     Desync { frame: u32, minority_seats: SeatSet },
     /// A seat, local or not, has changed. Changes between two polls, or during a catch-up, are merged.
     SeatChanged { seat: usize, change: SeatChange },
+    /// A `UdpSession` has left UDP because that does not work, or has returned to it.
+    TransportChanged { transport: Transport },
+    /// No server has answered the join for 2 s, on any transport. The session keeps trying until its pause timeout.
+    Unreachable { cause: UnreachableCause },
     /// The session is over.
     Failed(SessionError),
 }
@@ -75,7 +103,9 @@ pub enum UnreachableCause {
     NoRoute,
     #[error("the known addresses do not answer, and the token's bootstrap host name does not resolve")]
     NameNotResolved,
-    #[error("no address answers; the network blocks UDP, the servers are down or have moved, or the token was altered")]
+    #[error(
+        "no address answers; the network blocks UDP and any gateway, the servers are down or have moved, or the token was altered"
+    )]
     NoAnswer,
 }
 
@@ -83,10 +113,13 @@ pub enum UnreachableCause {
 /// there is no queue to overflow when a game does not poll.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct EventFacts {
+    pub unreachable_cause: Option<UnreachableCause>,
+    pub transport: Transport,
     pub has_joined: bool,
     pub has_started: bool,
     pub leader: Option<SocketAddr>,
     pub is_interrupted: bool,
+    pub is_paused: bool,
     pub desync: Option<Event>,
     /// `Event::Ended` or `Event::Failed`.
     pub outcome: Option<Event>,
@@ -98,7 +131,13 @@ impl EventFacts {
         fn update<T: PartialEq + Copy>(reported: &mut T, current: T) -> bool {
             std::mem::replace(reported, current) != current
         }
-        if update(&mut self.has_joined, current.has_joined) {
+        if let Some(cause) = current.unreachable_cause
+            && update(&mut self.unreachable_cause, current.unreachable_cause)
+        {
+            Some(Event::Unreachable { cause })
+        } else if update(&mut self.transport, current.transport) {
+            Some(Event::TransportChanged { transport: current.transport })
+        } else if update(&mut self.has_joined, current.has_joined) {
             Some(Event::Joined)
         } else if update(&mut self.has_started, current.has_started) {
             Some(Event::Started)
@@ -108,6 +147,8 @@ impl EventFacts {
             Some(Event::LeaderChanged { address })
         } else if update(&mut self.is_interrupted, current.is_interrupted) {
             Some(if current.is_interrupted { Event::Interrupted } else { Event::Resumed })
+        } else if update(&mut self.is_paused, current.is_paused) {
+            Some(if current.is_paused { Event::Paused } else { Event::Unpaused })
         } else if update(&mut self.desync, current.desync) {
             current.desync
         } else if update(&mut self.outcome, current.outcome) {

@@ -1,7 +1,7 @@
 //! The input delay: how many frames the simulation stays behind the tick that samples the inputs.
 //!
 //! Sampling follows the room's clock whatever the delay is, so a change cannot cost an input. It shifts the game's time
-//! instead, one frame at a time. See `journal/input-delay.md`.
+//! instead, one frame at a time. See `journal/clients/input-delay.md`.
 
 /// The least number of ticks between two steps of the delay.
 const STEP_INTERVAL_TICKS: u32 = 8;

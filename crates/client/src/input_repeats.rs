@@ -2,7 +2,7 @@
 //!
 //! A repair takes a round trip, by when the frame has usually closed. So small inputs are all repeated in every round.
 //! Larger ones are repeated for as many rounds as the uplink has recently lost in a row and two more, and all of them
-//! only when the leader may lack one. See `journal/loss-recovery.md`.
+//! only when the leader may lack one. See `journal/netcode/loss-recovery.md`.
 
 use framelog_protocol::{LossRunEstimator, MAX_LOSS_RUN_LENGTH, RepeatCredit};
 
@@ -121,7 +121,7 @@ impl InputRepeats {
         let RoundSize { new_bytes, message_bytes, wire_bytes } = size;
         self.credit.charge_bytes(message_bytes.saturating_sub(RepeatCredit::DATAGRAM_OVERHEAD_BYTES + new_bytes));
         self.credit.count_uncharged_bytes(wire_bytes.saturating_sub(message_bytes));
-        self.credit.add_allowance(new_bytes);
+        self.credit.add_budget(new_bytes);
     }
 }
 

@@ -67,6 +67,8 @@ pub(crate) struct Link {
     pub unavailable_s: Option<u32>,
     /// When the oldest message since the latest answer was sent.
     unanswered_since_us: Option<u64>,
+    /// When the oldest hello or message was sent since an answer has shown that the server receives this client.
+    pub silent_since_us: Option<u64>,
     /// The replica has said, without authentication, that it does not know the channel.
     is_channel_unknown: bool,
     /// The server has said, without authentication and since its latest answer, that it lacks the token's secret.
@@ -94,6 +96,7 @@ impl Link {
             path_challenge: None,
             unavailable_s: None,
             unanswered_since_us: None,
+            silent_since_us: None,
             is_channel_unknown: false,
             is_secret_unknown: false,
             next_frame_padding_us: 0,
@@ -151,6 +154,17 @@ impl Link {
         self.is_channel_unknown |= self.unanswered_since_us.is_some() && self.channel.as_deref().is_some_and(is_named);
     }
 
+    /// Takes in the `challenge` of a message, and returns whether it is new. It is kept until it has been answered, because
+    /// the messages on another path have none.
+    pub fn handle_challenge(&mut self, challenge: Option<u32>) -> bool {
+        let is_new = challenge.is_some() && challenge != self.path_challenge;
+        self.is_reply_due |= is_new;
+        if is_new || !self.is_reply_due {
+            self.path_challenge = challenge;
+        }
+        is_new
+    }
+
     /// Returns whether the replica waits for a message or owes an answer, as after a change of the client's address.
     pub fn is_unconfirmed(&self) -> bool {
         self.is_reply_due || self.unanswered_since_us.is_some()
@@ -178,6 +192,7 @@ impl Link {
         (hello.sequence, hello.session_age_ms) = (sequence, session_age_ms);
         self.route.send(datagrams, |buffer| hello.seal(buffer));
         observer.on_handshake_sent(self.address);
+        self.silent_since_us.get_or_insert(now_us);
         self.next_hello_us = now_us + self.hello_interval_us;
         self.unanswered_since_us = self.unanswered_since_us.map(|_| now_us);
         self.hello_interval_us = (self.hello_interval_us * 5 / 4).min(MAX_HELLO_INTERVAL_US);
@@ -228,6 +243,7 @@ impl Link {
             self.last_sent_us = now_us;
             self.is_reply_due = false;
             self.unanswered_since_us.get_or_insert(now_us);
+            self.silent_since_us.get_or_insert(now_us);
         }
     }
 

@@ -25,12 +25,40 @@ pub(crate) struct FrameQueue {
     offset: usize,
     /// The command entries of the frame that was consumed last.
     command_stream: Vec<u8>,
+    /// Consumed entries stay in `stream`, so that a position stays valid.
+    is_seekable: bool,
+}
+
+/// A position in a seekable [`FrameQueue`].
+#[derive(Clone, Debug)]
+pub(crate) struct QueuePosition {
+    history: Option<History>,
+    offset: usize,
 }
 
 impl FrameQueue {
     /// `stream` must hold the valid entries that follow `history`.
     pub fn new(history: Option<History>, stream: Vec<u8>) -> Self {
-        Self { history, stream, offset: 0, command_stream: Vec::new() }
+        Self { history, stream, offset: 0, ..Self::default() }
+    }
+
+    /// `stream` must hold valid entries from entry 0 on.
+    pub fn new_seekable(stream: Vec<u8>) -> Self {
+        Self { stream, is_seekable: true, ..Self::default() }
+    }
+
+    /// `stream` must hold the valid entries that follow the queued ones.
+    pub fn append_stream(&mut self, stream: &[u8]) {
+        self.stream.extend_from_slice(stream);
+    }
+
+    pub fn get_position(&self) -> QueuePosition {
+        debug_assert!(self.is_seekable, "a compaction would invalidate offset {}", self.offset);
+        QueuePosition { history: self.history.clone(), offset: self.offset }
+    }
+
+    pub fn set_position(&mut self, position: &QueuePosition) {
+        (self.history, self.offset) = (position.history.clone(), position.offset);
     }
 
     pub fn get_history(&self) -> Option<&History> {
@@ -61,7 +89,7 @@ impl FrameQueue {
             self.offset = self.stream.len() - reader.get_remaining().len();
         }
         // Compacting at the midpoint moves each byte at most once on average.
-        if self.offset >= self.stream.len() / 2 {
+        if self.offset >= self.stream.len() / 2 && !self.is_seekable {
             self.stream.drain(..self.offset);
             self.stream.shrink_to(RETAINED_STREAM_BYTES.max(2 * self.stream.len()));
             self.offset = 0;
@@ -121,7 +149,7 @@ impl ReceivedLog {
         for history in [&self.history, &self.queue.history].into_iter().flatten() {
             framelog_protocol::prefetch(history.get_latest_inputs());
         }
-        framelog_protocol::prefetch(&self.queue.stream[..self.queue.stream.len().min(256)]);
+        framelog_protocol::prefetch_prefix(self.queue.stream.as_slice(), 128);
     }
 
     pub fn get_hash(&self) -> u64 {
@@ -138,6 +166,10 @@ impl ReceivedLog {
 
     pub fn has_ended(&self) -> bool {
         matches!(self.get_phase(), Phase::Ended(_))
+    }
+
+    pub fn is_paused(&self) -> bool {
+        self.history.as_ref().is_some_and(History::is_paused)
     }
 
     pub fn has_all_frames(&self) -> bool {
@@ -167,6 +199,11 @@ impl ReceivedLog {
         let reached_count = self.held_spans.get_reached_length().checked_sub(length).filter(|count| *count > 0)?;
         *ranges = GapReport::encode_ranges(length, self.held_spans.iter_gaps(length));
         Some(GapReport { echoed_sequence: 0, reached_count, ranges })
+    }
+
+    /// Appends an entry of a local room.
+    pub fn append_entry(&mut self, payload: &[u8]) -> Result<(), DecodeError> {
+        apply_entry(&mut self.history, payload).map(|_| self.queue.stream.write_prefixed(payload))
     }
 
     /// Takes in a span of a message in `epoch`, and any held spans that it connects. Returns whether the log grew.

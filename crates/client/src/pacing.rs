@@ -1,4 +1,4 @@
-//! Even steps: how many ticks each `advance` runs, and a spectator's playback. See `journal/even-pacing.md`.
+//! Even steps: how many ticks each `advance` runs, and a spectator's playback. See `journal/netcode/even-pacing.md`.
 
 use framelog_protocol::RoomSettings;
 

@@ -27,7 +27,8 @@ pub enum Request<'a> {
     /// Serialize the state in `slot`, which is final and at `frame`, and pass the bytes to `supply_snapshot`. Equal states
     /// must give equal bytes on every platform. Only after [`Session::enable_snapshots`](crate::Session::enable_snapshots).
     SerializeState { frame: u32, slot: usize },
-    /// Replace the current state with the serialized `state`, which is at `frame`. It precedes all other requests.
+    /// Replace the current state with the serialized `state`, which is at `frame`. It precedes all other requests,
+    /// or begins the seek of a replay.
     RestoreSnapshot { frame: u32, state: &'a [u8] },
     /// The next `AdvanceFrame` has `inputs`, unless the game now replaces predictions with
     /// [`Session::set_predicted_input`](crate::Session::set_predicted_input). The current state is at `frame`.
@@ -42,7 +43,7 @@ pub trait RequestSource {
     /// Answers [`Request::ReportChecksum`].
     fn report_checksum(&mut self, frame: u32, checksum: u64);
 
-    /// Answers [`Request::SerializeState`], which only a live session issues.
+    /// Answers [`Request::SerializeState`].
     fn supply_snapshot(&mut self, frame: u32, _state: &[u8]) -> Result<(), ActionError> {
         Err(ActionError::UnrequestedSnapshot { frame })
     }

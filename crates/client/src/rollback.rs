@@ -48,6 +48,8 @@ pub(crate) struct Rollback {
     requests_checksums: bool,
     has_requested_last_checksum: bool,
     has_custom_prediction: bool,
+    /// Predicted frames are only counted, so nothing is rolled back.
+    skips_predictions: bool,
     all_seats: SeatSet,
     sparse_saves: Option<Box<SparseSaves>>,
     /// The position of each `SerializeState` of this batch. `None` if the game supplies no snapshots.
@@ -79,6 +81,7 @@ impl Rollback {
             requests_checksums,
             has_requested_last_checksum: false,
             has_custom_prediction: false,
+            skips_predictions: false,
             all_seats: SeatSet::from_count(seat_count),
             sparse_saves: None,
             snapshot_histories: None,
@@ -93,7 +96,7 @@ impl Rollback {
 
     pub fn prefetch(&self) {
         self.requests.prefetch();
-        for frame in self.confirmed_frame_count..=self.frame {
+        for frame in (self.confirmed_frame_count..=self.frame).take_while(|_| !self.skips_predictions) {
             let Some(index) = frame.checked_rem(self.window_frames) else { return };
             framelog_protocol::prefetch(&self.predicted_missed[index as usize]);
             framelog_protocol::prefetch(&self.predicted_bytes[index as usize * self.frame_bytes..][..self.frame_bytes]);
@@ -110,6 +113,10 @@ impl Rollback {
 
     pub fn enable_custom_prediction(&mut self) {
         self.has_custom_prediction = true;
+    }
+
+    pub fn skip_predictions(&mut self) {
+        self.skips_predictions = true;
     }
 
     /// Returns `None` unless the request that was polled last asks for a prediction for `seat`.
@@ -195,7 +202,9 @@ impl Rollback {
                 let (state_frame, saves) = (self.confirmed_frame_count + 1, self.requests.saves);
                 let is_serialized =
                     self.snapshot_histories.is_some() && state_frame.is_multiple_of(saves.period_frames);
-                let is_mispredicted = state_frame <= self.frame && self.get_prediction(state_frame - 1) != inputs;
+                let is_mispredicted = !self.skips_predictions
+                    && state_frame <= self.frame
+                    && self.get_prediction(state_frame - 1) != inputs;
                 if is_mispredicted {
                     rollback_depth_frames += self.load_confirmed_state();
                 }
@@ -307,6 +316,10 @@ impl Rollback {
     /// Predicts that every remote seat repeats its last confirmed input without its presses, or stays missed for the
     /// same reason.
     fn predict_frame(&mut self, frames: &FrameQueue, local_inputs: &LocalInputs, press_mask: &[u8]) {
+        if self.skips_predictions {
+            self.frame += 1;
+            return;
+        }
         let index = (self.frame % self.window_frames) as usize;
         let bytes = &mut self.predicted_bytes[index * self.frame_bytes..][..self.frame_bytes];
         let mut missed = MissedSeats::default();

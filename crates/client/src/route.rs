@@ -39,7 +39,7 @@ impl Route {
         }
     }
 
-    fn iter_candidates(&self) -> impl Iterator<Item = SocketAddr> + use<> {
+    pub fn iter_candidates(&self) -> impl Iterator<Item = SocketAddr> + use<> {
         let primary = self.server.get_primary();
         let translated = self.nat64_ip.map(|ip| (ip, primary.port()).into());
         [Some(primary), self.server.get_secondary(), translated].into_iter().flatten()

@@ -1,23 +1,29 @@
-//! A session with its own UDP sockets, clock and random seed. It starts threads only to resolve names.
+//! A session with its own UDP sockets, clock and random seed. It starts threads only to resolve names and to open WebSockets.
 
 mod clock;
+mod fallback;
 mod receive_buffer;
+mod region_probe;
 mod resolver;
+mod socket;
+mod socket_set;
 mod timestamps;
+mod web_socket;
 
-use std::io::{self, ErrorKind};
-use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
+use std::io;
+use std::net::UdpSocket;
 use std::ops::{Deref, DerefMut};
 use std::time::{Duration, Instant};
 
-use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
+use framelog_protocol::{DatagramQueue, RoomSettings};
 
 use self::clock::read_clock;
+use self::fallback::Fallback;
+pub use self::region_probe::{RegionReport, probe_region, probe_regions};
 use self::resolver::Resolver;
+use self::socket_set::SocketSet;
 use crate::{ActionError, AdvanceReport, Checkpoint, JoinError, Request, RequestSource, Session, SessionConfig};
 
-/// The most datagrams that one call reads from a socket, which bounds its duration under a flood.
-const MAX_RECEIVE_COUNT: usize = 1024;
 /// How often `wait_for_tick` reads the sockets.
 const POLL_INTERVAL: Duration = Duration::from_millis(2);
 
@@ -39,11 +45,17 @@ pub struct UdpSession {
     start_time: Duration,
     /// When the latest `advance` returned, until the game has polled all its requests.
     request_start_time: Option<Instant>,
-    /// The IPv4 and the IPv6 socket, each opened when it is first needed.
-    sockets: [Option<UdpSocket>; 2],
+    sockets: SocketSet,
+    fallback: Fallback,
     datagrams: DatagramQueue,
     resolver: Resolver,
 }
+
+/// Engines keep a session in shared state, such as a Bevy resource.
+const _: () = {
+    const fn assert_send_and_sync<T: Send + Sync>() {}
+    assert_send_and_sync::<UdpSession>();
+};
 
 impl UdpSession {
     /// Starts joining from frame 0. It does not block: the session reports `Event::Joined` later.
@@ -59,19 +71,34 @@ impl UdpSession {
     fn start(create_session: impl FnOnce([u8; 32]) -> Result<Session, JoinError>) -> Result<Self, ConnectError> {
         let mut seed = [0; 32];
         getrandom::fill(&mut seed).map_err(ConnectError::Random)?;
-        let session = create_session(seed)?;
-        let mut client = Self {
+        let mut client = Self::from_session(create_session(seed)?);
+        match client.send_datagrams() {
+            Err(error) if client.sockets.is_empty() => Err(ConnectError::Socket(error)),
+            _ => Ok(client),
+        }
+    }
+
+    /// Like [`Session::new_local`], with this type's clock, so that one game loop serves both. It opens no socket.
+    pub fn new_local(settings: RoomSettings, metadata: &str, config: SessionConfig) -> Result<Self, JoinError> {
+        Session::new_local(settings, metadata, config).map(Self::from_session)
+    }
+
+    fn from_session(session: Session) -> Self {
+        Self {
             session,
             start_time: read_clock(),
             request_start_time: None,
-            sockets: [None, None],
+            sockets: SocketSet::default(),
+            fallback: Fallback::default(),
             datagrams: DatagramQueue::default(),
             resolver: Resolver::default(),
-        };
-        match client.send_datagrams() {
-            Err(error) if client.sockets.iter().all(Option::is_none) => Err(ConnectError::Socket(error)),
-            _ => Ok(client),
         }
+    }
+
+    /// Also sends each datagram from `socket`, which the game has bound to another network, such as cellular beside
+    /// Wi-Fi. The servers answer on both, so either may fail. `None` removes the second path.
+    pub fn set_second_path(&mut self, socket: Option<UdpSocket>) -> io::Result<()> {
+        self.sockets.set_second_path(socket)
     }
 
     /// Returns the time on the session's clock, for comparison with [`Session::get_next_deadline_us`].
@@ -140,56 +167,22 @@ impl UdpSession {
 
     fn receive_datagrams(&mut self) {
         let now_us = self.get_now_us();
-        let mut buffer = [0; MAX_DATAGRAM_BYTES];
-        for socket in self.sockets.iter().flatten() {
-            for _ in 0..MAX_RECEIVE_COUNT {
-                match timestamps::receive_datagram(socket, &mut buffer) {
-                    Ok((byte_count, source, queue_delay)) => {
-                        let queue_delay_us = queue_delay.as_micros() as u64;
-                        self.session.handle_queued_datagram(now_us, queue_delay_us, source, &mut buffer[..byte_count]);
-                    }
-                    Err(error) if error.kind() == ErrorKind::WouldBlock => break,
-                    // Some systems report an ICMP error for an earlier datagram here.
-                    Err(_) => {}
-                }
-            }
+        let has_udp_datagram = self.sockets.receive_datagrams(now_us, &mut self.session);
+        self.fallback.receive_datagrams(now_us, has_udp_datagram, &mut self.session);
+        if self.fallback.take_socket_renewal(now_us, &self.session) {
+            self.sockets.close_own_sockets();
         }
     }
 
     /// Sends all due datagrams, and returns the last error.
     fn send_datagrams(&mut self) -> io::Result<()> {
-        self.session.transmit(self.get_now_us(), &mut self.datagrams);
-        let mut result = Ok(());
-        for (destination, datagram) in self.datagrams.iter() {
-            let socket = &mut self.sockets[usize::from(destination.is_ipv6())];
-            let send_result = send_datagram(socket, destination, datagram);
-            self.session.handle_send_result(send_result.is_ok());
-            if let Err(error) = send_result {
-                // A mobile system invalidates the sockets of a suspended app. The next send opens a new one.
-                if matches!(error.kind(), ErrorKind::BrokenPipe | ErrorKind::NotConnected) {
-                    *socket = None;
-                }
-                result = Err(error);
-            }
-        }
+        let now_us = self.get_now_us();
+        self.session.transmit(now_us, &mut self.datagrams);
+        let result = self.sockets.send_datagrams(now_us, &self.datagrams, &mut self.session);
+        self.fallback.send_datagrams(now_us, &self.datagrams, &self.session);
         self.datagrams.clear();
         result
     }
-}
-
-fn send_datagram(socket: &mut Option<UdpSocket>, destination: SocketAddr, datagram: &[u8]) -> io::Result<()> {
-    let socket = match socket {
-        Some(socket) => socket,
-        None => {
-            let ip = if destination.is_ipv6() { Ipv6Addr::UNSPECIFIED.into() } else { Ipv4Addr::UNSPECIFIED.into() };
-            let new_socket = UdpSocket::bind(SocketAddr::new(ip, 0))?;
-            new_socket.set_nonblocking(true)?;
-            receive_buffer::enlarge_receive_buffer(&new_socket);
-            timestamps::enable_timestamps(&new_socket)?;
-            socket.insert(new_socket)
-        }
-    };
-    socket.send_to(datagram, destination).map(drop)
 }
 
 impl Deref for UdpSession {

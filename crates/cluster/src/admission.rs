@@ -12,6 +12,9 @@ const MIN_SHARE: f32 = 0.5;
 const MAX_SHARE: f32 = 0.9;
 /// One server is asked for its capacity in this time.
 const REQUEST_INTERVAL_US: u64 = 300_000;
+/// The mean of this many reports stands in well for the unknown capacities, so those are requested less often.
+const REPRESENTATIVE_REPORT_COUNT: usize = 48;
+const REPRESENTATIVE_INTERVAL_FACTOR: u64 = 4;
 /// The view's fingerprints do not cover the nodes that are down.
 const MAX_UPDATE_INTERVAL_US: u64 = 2_000_000;
 
@@ -83,7 +86,8 @@ impl Admission {
         if now_us < self.next_request_us {
             return None;
         }
-        self.next_request_us = now_us + REQUEST_INTERVAL_US;
+        let factor = if self.reports.len() < REPRESENTATIVE_REPORT_COUNT { 1 } else { REPRESENTATIVE_INTERVAL_FACTOR };
+        self.next_request_us = now_us + factor * REQUEST_INTERVAL_US;
         if self.fully_known_fingerprint == view.fingerprint {
             return None;
         }
@@ -161,20 +165,20 @@ pub(crate) fn is_reserve_in_use<'a>(
 }
 
 /// Both sizes are in rooms.
-struct ZoneSize {
+pub(crate) struct ZoneSize {
     total: usize,
     largest_server: usize,
 }
 
 impl ZoneSize {
-    fn new(server_sizes: impl Iterator<Item = usize> + Clone) -> Self {
+    pub fn new(server_sizes: impl Iterator<Item = usize> + Clone) -> Self {
         Self { total: server_sizes.clone().sum(), largest_server: server_sizes.max().unwrap_or(0) }
     }
 }
 
 /// Returns how much capacity may be used. One or two zones reserve their largest server, and more zones their
 /// largest zone. A further zone never lowers what two of them admit by themselves, so no added server does.
-fn compute_admissible_capacity(zones: &[ZoneSize]) -> f32 {
+pub(crate) fn compute_admissible_capacity(zones: &[ZoneSize]) -> f32 {
     let subtract_reserve = |total: usize, reserve: usize| {
         ((total - reserve) as f32).clamp(MIN_SHARE * total as f32, MAX_SHARE * total as f32)
     };

@@ -1,7 +1,9 @@
 //! The requests that any node answers on behalf of the whole cluster, and their responses.
 
+use framelog_metadata::{RequestError, ServerList};
 use framelog_protocol::{
-    ControlError, EndReason, LeaderPreference, Member, MemberId, Phase, RoomId, RoomSettings, SeatSet, ServerAddress,
+    ControlError, EndReason, LeaderPreference, MatchReport, Member, MemberId, Phase, RoomId, RoomSettings, SeatSet,
+    ServerAddress, ServerId, Supervision, Verdict,
 };
 use serde::{Deserialize, Serialize};
 
@@ -14,11 +16,13 @@ pub const MAX_IDEMPOTENCY_KEY_BYTES: usize = 256;
 pub const MAX_SPECTATOR_DELAY_MS: u32 = 3_600_000;
 /// The most rooms or results in one page.
 pub const MAX_PAGE_LIMIT: usize = 10_000;
+/// The longest time that [`ApiRequest::ForgetServer`] and [`ApiRequest::RecoverRegistry`] take.
+pub const OPERATOR_COMMAND_TIMEOUT_US: u64 = 50_000_000;
 
-/// A request of the room API. Each gets exactly one [`ApiResponse`], within 4 s.
+/// A request of the room API. Each gets exactly one [`ApiResponse`], within 4 s unless it is an operator's command.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum ApiRequest {
-    /// Answered with [`ApiResponse::Created`] once entry 0 of the room is committed.
+    /// Answered with [`ApiResponse::Created`] once the room is committed and registered.
     CreateRoom {
         settings: RoomSettings,
         /// Disjoint sets of seats that share one token. Every other seat gets its own token.
@@ -27,6 +31,8 @@ pub enum ApiRequest {
         /// A repeated request may name another one, which has no effect.
         leader_preference: Option<LeaderPreference>,
         metadata: String,
+        /// An id for each seat, or none.
+        players: Vec<Box<str>>,
     },
     /// Answered with [`ApiResponse::Room`].
     InspectRoom { room_id: RoomId },
@@ -38,20 +44,48 @@ pub enum ApiRequest {
     SendCommand { room_id: RoomId, payload: Vec<u8>, idempotency_key: Option<String> },
     /// Answered with [`ApiResponse::Room`] once `generation` of the seat, by default its current one, is closed.
     KickSeat { room_id: RoomId, seat: usize, generation: Option<u8> },
-    /// Answered with [`ApiResponse::SeatToken`]. A backfill gives a closed seat to a new player.
-    CreateSeatToken { room_id: RoomId, seat: usize, is_backfill: bool },
+    /// Answered with [`ApiResponse::SeatToken`]. A backfill gives a closed seat to a new player. `players` is empty, or has
+    /// an id for each seat of the new token.
+    CreateSeatToken { room_id: RoomId, seat: usize, is_backfill: bool, players: Vec<Box<str>> },
+    /// Answered with [`ApiResponse::Room`] once the pause or its end is committed.
+    SetPaused { room_id: RoomId, is_paused: bool },
+    /// Answered with [`ApiResponse::Room`] once the room is certain to await a verdict after its last frame.
+    AddReferee { room_id: RoomId },
+    /// Answered with [`ApiResponse::Room`] once the verdict is committed. The match then ends.
+    RecordVerdict { room_id: RoomId, verdict: Verdict },
     /// Answered with [`ApiResponse::ReplayChunk`]: the bytes of the replay file from `offset`.
     ReadReplay { room_id: RoomId, offset: u64 },
     /// Like [`Self::ReadReplay`], for the longest committed prefix of a lost room.
     ReadPartialReplay { room_id: RoomId, offset: u64 },
+    /// Answered with [`ApiResponse::Segment`].
+    ReadSegment { room_id: RoomId, index: u32, delay_ms: u32 },
     /// Answered with [`ApiResponse::Status`].
     GetStatus,
     /// Like [`Self::GetStatus`] without [`ClusterStatus::nodes`], for which every node would be asked.
     GetLocalStatus,
+    /// Answered with [`ApiResponse::Servers`].
+    ListServers,
+    /// Asks a server to begin or to give up a drain. Answered with [`ApiResponse::Servers`], which lists only that server, as
+    /// it was before, and has its report if it got the request.
+    SetDrain { server_id: framelog_protocol::ServerId, is_draining: bool },
     /// Answered with [`ApiResponse::Rooms`]: up to `limit` rooms with an id above `previous_room_id`.
     ListRooms { previous_room_id: Option<RoomId>, phase: Option<RoomPhase>, limit: usize },
     /// Answered with [`ApiResponse::Results`]. Without a `cursor`, the feed starts at the oldest retained result.
     ReadResults { cursor: Option<FeedCursor>, limit: usize },
+    /// Answered with [`ApiResponse::ResultsExpired`] once the registry has closed the rooms that ended over `min_age_s` ago.
+    ExpireResults { min_age_s: u32 },
+    /// Declares the server's disk destroyed. Answered with [`ApiResponse::Forgotten`].
+    ForgetServer { server_id: ServerId },
+    /// Forgets `lost_server_ids`. Answered with [`ApiResponse::Forgotten`] once the registry has a leader.
+    RecoverRegistry { lost_server_ids: Vec<ServerId>, discards_logs: bool },
+    /// Limits [`Self::CreateRoom`], [`Self::ListRooms`] or [`Self::ReadResults`] to `namespace`. It has no effect on others.
+    InNamespace { namespace: crate::Namespace, request: Box<ApiRequest> },
+}
+
+impl ApiRequest {
+    pub fn is_operator_command(&self) -> bool {
+        matches!(self, Self::ForgetServer { .. } | Self::RecoverRegistry { .. })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -71,9 +105,16 @@ pub enum ApiResponse {
         bytes: Vec<u8>,
         total_bytes: u64,
     },
+    Segment(SegmentStatus),
     Status(Box<ClusterStatus>),
+    Servers(crate::ServerList),
     Rooms(RoomPage),
     Results(ResultPage),
+    /// `unconfirmed_servers` learn of it from the registry.
+    Forgotten {
+        unconfirmed_servers: ServerList,
+    },
+    ResultsExpired,
     Error(ApiError),
 }
 
@@ -86,12 +127,22 @@ pub enum RoomPhase {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SegmentStatus {
+    /// The length-prefixed entries.
+    Ready(Vec<u8>),
+    /// At the tick rate, the segment is complete and past its delay after `wait_us`.
+    Pending { wait_us: u64 },
+    /// The room has ended, so its segments are parts of its replay.
+    Archived,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RoomPage {
     /// Ordered by room id. A room whose phase no leader or result has shown has none, and passes every filter.
     pub rooms: Vec<(RoomId, Option<RoomPhase>)>,
     /// The `previous_room_id` of the next page, or `None` on the last.
     pub last_room_id: Option<RoomId>,
-    /// Every node that may hold a room has answered.
+    /// False while the registry is rebuilt or imported.
     pub is_complete: bool,
 }
 
@@ -99,12 +150,14 @@ pub struct RoomPage {
 pub struct ResultPage {
     /// Ended rooms. One may also be in other pages.
     pub rooms: Vec<RoomInfo>,
+    /// Rooms that no server can supply. One whose disks return later gets a result all the same.
+    pub lost_room_ids: Vec<RoomId>,
     pub cursor: FeedCursor,
-    /// A node has further entries.
+    /// The next page can make progress at once.
     pub has_more: bool,
-    /// Every result that was archived before the request, and is still retained, is in this page or an earlier one.
+    /// Every retained result that the registry had at the request is in this page or an earlier one.
     pub is_complete: bool,
-    /// A node's result has expired before this cursor reached it.
+    /// A room is lost, a result has expired before this cursor returned it, or the registry has been rebuilt.
     pub has_gap: bool,
 }
 
@@ -117,7 +170,7 @@ pub enum ApiError {
     #[error("the room does not exist, or its retention period has ended")]
     RoomNotFound,
     /// HTTP 409.
-    #[error("the idempotency key was already used with different settings, seat groups or metadata")]
+    #[error("the idempotency key was already used with different settings, seat groups, metadata or players")]
     IdempotencyConflict,
     /// HTTP 409.
     #[error("the room has not ended, so it has no replay yet")]
@@ -131,6 +184,15 @@ pub enum ApiError {
     /// HTTP 409.
     #[error("the room is not lost, so it has no partial replay")]
     RoomNotLost,
+    /// HTTP 404.
+    #[error(transparent)]
+    UnknownServer(RequestError),
+    /// HTTP 409.
+    #[error(transparent)]
+    ServerRunning(RequestError),
+    /// HTTP 429.
+    #[error("the key's namespace has its max_live_rooms; end a room first")]
+    QuotaExceeded,
     /// HTTP 409 or 429.
     #[error(transparent)]
     Control(#[from] ControlError),
@@ -141,35 +203,15 @@ pub enum ApiError {
 
 impl From<UnavailableReason> for ApiError {
     fn from(reason: UnavailableReason) -> Self {
-        Self::Unavailable { reason, retry_after_s: if reason == UnavailableReason::AtCapacity { 2 } else { 1 } }
+        Self::Unavailable { retry_after_s: if reason == UnavailableReason::AtCapacity { 2 } else { 1 }, reason }
     }
 }
 
-/// The start of a list of servers.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct FirstServerIds(pub [Option<framelog_protocol::ServerId>; 4]);
-
-impl FirstServerIds {
-    pub(crate) fn new(server_ids: &[framelog_protocol::ServerId]) -> Self {
-        Self(std::array::from_fn(|index| server_ids.get(index).copied()))
-    }
-}
-
-impl std::fmt::Display for FirstServerIds {
-    fn fmt(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
-        write!(
-            formatter,
-            "the first ids are {}",
-            Vec::from_iter(self.0.iter().flatten().map(|id| id.0.to_string())).join(", ")
-        )
-    }
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum UnavailableReason {
     #[error("the cluster is at its room capacity")]
     AtCapacity,
-    /// Only in a refused placement. The coordinator asks again, and reports a lasting one as `AtCapacity`.
+    /// Only in a refused placement. The creation asks again, and reports a lasting one as `AtCapacity`.
     #[error("the servers that have capacity are not accepting rooms")]
     NotAcceptingRooms,
     #[error("too few servers are available: a room needs three known servers, two of them running")]
@@ -180,19 +222,24 @@ pub enum UnavailableReason {
     TooManyRequests,
     #[error("another running server has the id of this one")]
     DuplicateServerId,
-    #[error("no reachable server has the room, but a server that has failed or is unreachable may have it")]
+    #[error(
+        "the room exists, but no reachable server has it; start the servers that `framelog status` lists as down, or if \
+         their disks are gone for good run `framelog server forget` with their ids"
+    )]
     UnreachableServer,
-    /// Not sent between nodes.
     #[error(
-        "the key may have a room on {server_count} servers that failed together ({server_ids}); start servers with their ids, \
-         or use another key or none"
+        "the room has no leader, and its servers {missing_servers} are down; start them with any disk, or if they are gone \
+         for good run `framelog server forget` with their ids"
     )]
-    FailedServers { server_count: u16, server_ids: FirstServerIds },
-    #[error(
-        "most servers are missing, {server_count} of them for a long time ({server_ids}); restore the network, or start \
-         servers with their ids"
-    )]
-    MissingMajority { server_count: u16, server_ids: FirstServerIds },
+    PausedRoom { missing_servers: ServerList },
+    #[error(transparent)]
+    Registry(RequestError),
+}
+
+impl From<RequestError> for UnavailableReason {
+    fn from(error: RequestError) -> Self {
+        if error == RequestError::Timeout { Self::Timeout } else { Self::Registry(error) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -229,6 +276,12 @@ pub struct RoomInfo {
     /// The seats of each token. Results of version 1 and 2 have none.
     pub seat_groups: Vec<SeatSet>,
     pub outcomes: Option<OutcomeTally>,
+    pub metadata: Box<str>,
+    /// `None` for a match that began before version 0.3.
+    pub report: Option<MatchReport>,
+    /// Empty if the room has none.
+    pub namespace: Box<str>,
+    pub supervision: Option<Box<Supervision>>,
 }
 
 /// What a node tells a client that asks for a room of which it has no replica.
@@ -281,7 +334,20 @@ impl RoomInfo {
             generations: history.get_seats().iter().map(|seat| seat.generation).collect(),
             seat_groups: history.get_creation().seat_groups.to_vec(),
             outcomes: OutcomeTally::from_history(history),
+            metadata: history.get_creation().metadata.clone(),
+            report: history.build_report(),
+            namespace: history.get_creation().namespace.clone(),
+            supervision: history.get_supervision().cloned().map(Box::new),
         }
+    }
+
+    /// Returns whether the backend has paused the match.
+    pub fn is_paused(&self) -> bool {
+        !self.has_ended() && self.supervision.as_ref().is_some_and(|state| state.is_paused())
+    }
+
+    pub fn get_verdict(&self) -> Option<&Verdict> {
+        self.supervision.as_ref()?.verdict.as_ref()
     }
 
     pub fn has_ended(&self) -> bool {

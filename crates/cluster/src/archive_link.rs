@@ -19,6 +19,10 @@ use crate::{LocalRoom, NodeState};
 
 /// A caller that does not fit gets its answer by retransmitting.
 const MAX_PENDING_READ_COUNT: usize = 4096;
+/// A record is published for this long beyond its retention, which covers the usual delay of its deletion.
+const PUBLICATION_MARGIN_US: u64 = 5_000_000;
+/// The life of each further publication, as while the registry is down.
+const RENEWED_PUBLICATION_LIFETIME_US: u64 = 120_000_000;
 
 /// The caller of each replay piece that waits for the disk, by room, offset and operation id.
 pub(crate) type PendingReads = BTreeMap<(RoomId, u64, u64), Caller>;
@@ -67,52 +71,51 @@ impl State {
     pub fn open_archive(&mut self, file_system: &dyn FileSystem, directory: &Path) -> io::Result<()> {
         let files = ArchiveFiles::open(file_system, directory)?;
         self.archive = Archive::new(self.now_us, self.local, self.config.get_retention_us(), files);
-        self.archive.start_feed_clock(self.now_us, self.config.clock_origin_unix_ms + (self.now_us / 1000) as i64);
-        let mut room_ids = Vec::from_iter(self.archive.iter_stored_rooms());
-        room_ids.sort_by_cached_key(|room_id| self.archive.get_lifetime_us(*room_id));
-        for room_id in room_ids {
-            if let Some(result) = upgrade_result(&self.archive, file_system, room_id) {
-                self.archive.replace_result(room_id, result);
+        if self.config.requires_export {
+            self.archive.require_export();
+        }
+        for record_id in Vec::from_iter(self.archive.iter_stored_rooms()) {
+            if let Some(result) = upgrade_result(&self.archive, file_system, record_id) {
+                self.archive.replace_result(record_id, result);
             }
-            self.index_archived_room(room_id);
+            let lifetime_us = self.archive.get_lifetime_us(record_id).unwrap_or(0);
+            self.result_checks.add_restored_record(self.now_us, record_id, lifetime_us);
+            self.schedule_publication(record_id);
         }
         Ok(())
     }
 
-    /// Enters a record that did not end on this run into the feed, and has it published until its retention ends.
-    fn index_archived_room(&mut self, room_id: RoomId) {
-        if !is_partial_replay(&self.archive, room_id) {
-            self.result_log.append_copy(&self.archive, room_id);
-        }
-        self.schedule_publication(room_id);
+    /// Has a new record published, and compared with the registry.
+    pub fn index_record(&mut self, record_id: RoomId) {
+        self.result_checks.add_room(self.now_us, record_id);
+        self.schedule_publication(record_id);
     }
 
-    pub fn schedule_publication(&mut self, room_id: RoomId) {
-        let expiry_us = self.now_us + self.archive.get_lifetime_us(room_id).unwrap_or(0);
-        self.local_rooms.insert_ended_room(room_id, expiry_us);
+    pub fn schedule_publication(&mut self, record_id: RoomId) {
+        let lifetime_us = self.archive.get_lifetime_us(record_id).filter(|lifetime_us| *lifetime_us > 0);
+        let lifetime_us =
+            lifetime_us.map_or(RENEWED_PUBLICATION_LIFETIME_US, |lifetime_us| lifetime_us + PUBLICATION_MARGIN_US);
+        self.local_rooms.insert_ended_room(record_id, self.now_us + lifetime_us);
     }
 
     pub fn archive_room(&mut self, room_id: RoomId, room: LocalRoom) {
-        // An older record expires earlier, which would be a gap if the entry were an original.
-        let position = if self.archive.is_downloading(room_id) || self.archive.has_reported_age(room_id) {
-            self.result_log.append_copy(&self.archive, room_id);
-            None
-        } else {
-            Some(self.result_log.append_original(self.now_us, &self.archive, room_id))
-        };
+        if room.leader == Some(self.local.id)
+            && let Some(report) = room.history.build_report()
+        {
+            crate::players::log_lagging_players(room_id, room.history.get_settings().tick_hz, &report);
+        }
         let replica_ids = Vec::from_iter(room.replicas.iter().map(|member| member.id));
-        self.archive.insert_room(self.now_us, room_id, encode_result(room_id, room, position), &replica_ids);
-        self.schedule_publication(room_id);
+        self.archive.insert_room(self.now_us, room_id, encode_result(room_id, room), &replica_ids);
+        self.index_record(room_id);
     }
 
     pub fn advance_archive(&mut self, context: &mut Context) {
         if !self.archive.needs_advance(context.now_us) {
             return;
         }
-        self.archive.set_cluster_older(self.membership.cluster_identity.is_cluster_older_than_run());
         self.archive.advance(context.now_us, context, self.membership.get_view());
         while let Some(room_id) = self.archive.poll_copied_room() {
-            self.index_archived_room(room_id);
+            self.index_record(room_id);
         }
         for ((room_id, offset, _), caller) in std::mem::take(&mut self.pending_reads) {
             if let Some(reply) = self.read_replay_piece(context, caller, room_id, offset) {

@@ -19,7 +19,8 @@ use crate::zone_health::ZoneHealth;
 use crate::{NodeLoad, PlacementHost, ZONE_WAIT_US};
 
 const MIN_COPYSET_COUNT: usize = 6;
-/// The minimum for each of a server's several threads, which together spread its crash as widely. See journal/small-batches.md.
+/// The minimum for each of a server's several threads, which together spread its crash as widely. See
+/// journal/scale/small-batches.md.
 const MIN_THREAD_COPYSET_COUNT: usize = 3;
 /// In a smaller cluster, so few copysets would often all contain the same other server.
 const MIN_SERVER_COUNT_FOR_FEWER_COPYSETS: usize = 7;
@@ -32,6 +33,11 @@ const FAILURE_COUNT_FOR_FEWER_ZONES: u32 = 10;
 const FAILURE_COUNT_FOR_LAST_SLOT: u32 = 3;
 const FAILURE_COUNT_FOR_FORCE: u32 = 16;
 const REPORT_INTERVAL_US: u64 = 250_000;
+/// The interval of a node without rooms that waits for its CPU in a large cluster. These reports are most of an idle
+/// node's work, so hundreds of nodes on few cores would starve the seeds and the registry. See
+/// journal/scale/cold-start-on-shared-cores.md.
+const SLOW_REPORT_INTERVAL_US: u64 = 4 * REPORT_INTERVAL_US;
+const MIN_CONTENDED_LATENESS_US: u32 = 5000;
 const REPORTED_UTILIZATION_STEP: f32 = 0.004;
 const REPORT_TIMEOUT_US: u64 = 800_000;
 const COPYSET_TIMEOUT_US: u64 = 4_000_000;
@@ -56,6 +62,8 @@ pub(crate) enum CopysetMessage {
         load: NodeLoad,
         copysets: Vec<(u64, bool)>,
         is_address_unproven: bool,
+        /// The sender reports every `SLOW_REPORT_INTERVAL_US`.
+        is_slow: bool,
     },
     /// For a node that gets no reports from the sender's server.
     Capacity {
@@ -114,6 +122,8 @@ pub(crate) struct Copysets {
     zones: BTreeMap<Zone, ZoneHealth>,
     reported_load: NodeLoad,
     next_report_us: u64,
+    contended_until_us: u64,
+    is_reporting_slowly: bool,
     next_proposal_us: u64,
     /// The id of the local node's proposal that is not yet accepted or refused.
     open_proposal: Option<u64>,
@@ -125,6 +135,11 @@ pub(crate) struct Copysets {
 impl Copysets {
     pub fn get_copyset_count(&self) -> usize {
         self.copysets.len()
+    }
+
+    /// Returns whether the node has no rooms, and saves a contended CPU.
+    pub fn is_reporting_slowly(&self) -> bool {
+        self.is_reporting_slowly
     }
 
     fn get_min_count(&self) -> usize {
@@ -199,17 +214,20 @@ impl Copysets {
                     context.send_message(sender, Message::Copyset(reply));
                 }
             }
-            CopysetMessage::Report { load: sender_load, copysets, is_address_unproven } => {
+            CopysetMessage::Report { load: sender_load, copysets, is_address_unproven, is_slow } => {
                 let sender_load = NodeLoad { is_address_unproven, ..sender_load };
                 self.admission.record_capacity(sender.id, sender_load.room_capacity);
                 let (now_us, mut recipients) = (context.now_us, Vec::new());
+                // The timeouts count from this time, so that they outlast two lost reports at either interval.
+                let reported_us = now_us + u64::from(is_slow) * 3 * (SLOW_REPORT_INTERVAL_US - REPORT_INTERVAL_US);
                 for copyset in &mut self.copysets {
                     if let Some((_, is_connected)) = copysets.iter().find(|(id, _)| *id == copyset.id)
                         && let Some(index) = copyset.peers.iter().position(|peer| peer.id == sender.id)
                     {
                         let was_connected = copyset.is_connected(now_us);
-                        (copyset.confirmed_us[index], copyset.is_peer_connected[index]) = (Some(now_us), *is_connected);
-                        self.peers.insert(sender.id, Peer { member: *sender, load: sender_load, reported_us: now_us });
+                        (copyset.confirmed_us[index], copyset.is_peer_connected[index]) =
+                            (Some(reported_us), *is_connected);
+                        self.peers.insert(sender.id, Peer { member: *sender, load: sender_load, reported_us });
                         if !was_connected && copyset.is_connected(now_us) {
                             recipients.extend(copyset.peers);
                         }
@@ -261,7 +279,8 @@ impl Copysets {
         for peer in peers {
             let shared = self.copysets.iter().filter(|copyset| copyset.peers.iter().any(|other| other.id == peer.id));
             let copysets = shared.map(|copyset| (copyset.id, copyset.is_connected(context.now_us))).collect();
-            let report = CopysetMessage::Report { load, copysets, is_address_unproven: load.is_address_unproven };
+            let (is_address_unproven, is_slow) = (load.is_address_unproven, self.is_reporting_slowly);
+            let report = CopysetMessage::Report { load, copysets, is_address_unproven, is_slow };
             context.send_message(peer, Message::Copyset(report));
         }
     }
@@ -273,7 +292,10 @@ impl Copysets {
             .any(|get_share| get_share(&load) >= get_share(&self.reported_load) + REPORTED_UTILIZATION_STEP);
         let get_state = |load: &NodeLoad| (load.is_fit(), load.is_accepting_rooms);
         if has_risen || get_state(&load) != get_state(&self.reported_load) || context.now_us >= self.next_report_us {
-            (self.reported_load, self.next_report_us) = (load, context.now_us + REPORT_INTERVAL_US);
+            self.is_reporting_slowly =
+                context.now_us < self.contended_until_us && load.led_room_count + load.followed_room_count == 0;
+            let interval_us = if self.is_reporting_slowly { SLOW_REPORT_INTERVAL_US } else { REPORT_INTERVAL_US };
+            (self.reported_load, self.next_report_us) = (load, context.now_us + interval_us);
             self.send_reports(context, &self.get_peer_members(), load);
         }
     }
@@ -291,6 +313,9 @@ impl Copysets {
             while !self.copysets.is_empty() {
                 self.dissolve_copyset(context, 0);
             }
+        }
+        if view.is_large() && load.max_lateness_us >= MIN_CONTENDED_LATENESS_US {
+            self.contended_until_us = now_us + COPYSET_TIMEOUT_US;
         }
         self.report_load(context, load);
         if std::mem::replace(&mut self.view_fingerprint, view.fingerprint) != view.fingerprint {

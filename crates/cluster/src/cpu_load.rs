@@ -1,5 +1,6 @@
 //! How many rooms an event loop can lead, by what it has measured. A configured capacity may be too high for the CPU, and
-//! a loop's utilization does not show the rooms whose players have yet to join. See journal/measured-admission.md.
+//! a loop's utilization does not show the rooms whose players have yet to join. See
+//! journal/placement/measured-admission.md.
 
 /// The share of its time that a loop may spend on datagrams. The rest is for the fixed cost of its turns.
 const MAX_DATAGRAM_TIME_SHARE: f32 = 0.8;

@@ -79,8 +79,8 @@ impl DuplicateIdGuard {
         for (receiver, other) in [(sender, listed), (listed, sender)] {
             context.send_message(receiver, Message::DuplicateId(DuplicateIdMessage::Conflict(Box::new(*other))));
         }
-        let first_heard_us = *self.quarantined_senders.entry(sender.id).or_insert(context.now_us);
-        !self.is_yielding && context.now_us >= first_heard_us + QUARANTINE_US
+        let first_contact_time_us = *self.quarantined_senders.entry(sender.id).or_insert(context.now_us);
+        !self.is_yielding && context.now_us >= first_contact_time_us + QUARANTINE_US
     }
 
     fn record_conflict(&mut self, context: &Context, member: &Member) {
@@ -142,7 +142,8 @@ impl DuplicateIdGuard {
 
     pub fn advance(&mut self, context: &mut Context, view: &View) {
         let (now_us, claim) = (context.now_us, self.build_claim(context, view));
-        self.quarantined_senders.retain(|_, first_heard_us| now_us < *first_heard_us + SILENCE_TIMEOUT_US);
+        self.quarantined_senders
+            .retain(|_, first_contact_time_us| now_us < *first_contact_time_us + SILENCE_TIMEOUT_US);
         self.conflict.take_if(|conflict| now_us >= conflict.expiry_us);
         self.is_yielding &= self.conflict.is_some();
         if let Some(conflict) = self.conflict.as_mut().filter(|conflict| now_us >= conflict.next_claim_us) {

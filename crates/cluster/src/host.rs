@@ -1,10 +1,12 @@
 //! What the control plane needs from the node that embeds it.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_protocol::{
-    BootId, Control, ControlError, Creation, Grant, History, Member, MemberId, RoomId, RoomSettings, ServerAddress,
+    BootId, Control, ControlError, Creation, EndReason, Grant, History, Member, MemberId, Phase, RoomId, RoomSettings,
+    ServerAddress,
 };
 
 use crate::StuckReplica;
@@ -29,6 +31,10 @@ impl LocalRoom<'_> {
     pub(crate) fn has_players(&self) -> bool {
         self.history.get_seats().iter().any(|seat| seat.claim_count > 0 || seat.generation > 0)
     }
+
+    pub(crate) fn is_discarded(&self) -> bool {
+        matches!(self.history.get_phase(), Phase::Ended(end) if end.reason == EndReason::Discarded)
+    }
 }
 
 /// What placement reads of the node.
@@ -45,14 +51,20 @@ pub trait Host: PlacementHost {
     /// that of the expected receiver, or `UNKNOWN`. If it is right, the first message on a link needs no handshake.
     fn send_message(&mut self, peer_address: SocketAddr, boot_id: BootId, message: &[u8]);
 
+    /// Sends an encrypted and authenticated message outside any link, for [`Cluster::handle_handshake`](crate::Cluster::handle_handshake).
+    fn send_handshake(&mut self, peer_address: SocketAddr, message: &[u8]);
+
     /// Starts a new log with `members[0]`, the local node, as its first leader. `members[2]` may be down.
     fn create_room(&mut self, room_id: RoomId, members: [Member; 3], creation: &Creation);
 
     /// Returns `None` if there is no local replica or its entry 0 is not committed.
     fn get_room(&self, room_id: RoomId) -> Option<LocalRoom<'_>>;
 
-    /// Returns the local replicas whose entry 0, committed or not, has `idempotency_hash`. It may scan all rooms.
-    fn find_rooms(&self, idempotency_hash: u128) -> Vec<RoomId>;
+    /// Returns all local replicas.
+    fn list_replicas(&self) -> Vec<RoomId>;
+
+    /// Returns entry 0 of the local replica, committed or not, and its voters.
+    fn get_first_entry(&self, room_id: RoomId) -> Option<(Creation, Vec<Member>)>;
 
     /// Returns whether there is a local replica, even if it does not know that its entry 0 is committed.
     fn has_replica(&self, room_id: RoomId) -> bool;
@@ -63,14 +75,15 @@ pub trait Host: PlacementHost {
     /// Returns the local replicas for which [`Self::get_room`] is `None`. It may scan all rooms.
     fn list_uncommitted_rooms(&self) -> Vec<RoomId>;
 
-    /// Returns the live replicas that cannot find a leader, each with its idempotency hash. It may scan all rooms.
-    fn list_stalled_rooms(&self) -> Vec<(RoomId, u128)>;
-
     /// Proposes the end of a room that the local node leads. It may be called repeatedly.
-    fn end_room(&mut self, room_id: RoomId);
+    fn end_room(&mut self, room_id: RoomId, reason: EndReason);
 
     /// Advances `control` if the local node leads the room, and returns its frame once no recovery can undo it.
     fn control_room(&mut self, room_id: RoomId, control: &Control) -> Result<Option<u32>, ControlError>;
+
+    /// Returns the log length that a spectator with `delay_ms` may see and, if that covers `indices`, those of the first
+    /// entries that are in memory. Returns `None` without a local replica.
+    fn read_visible_entries(&mut self, room_id: RoomId, indices: Range<u32>, delay_ms: u32) -> Option<(u32, Vec<u8>)>;
 
     /// Returns the entries of an ended room from 0 to its end, or `None` if the local replica lacks any of them.
     fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream>;

@@ -25,35 +25,37 @@ pub(crate) struct Identity {
     pub member: Arc<Member>,
     pub generation: u32,
     pub phase: Phase,
+    /// That of its server in this run.
+    pub thread_count: u16,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Phase {
     Serving,
     Draining,
-    /// Other nodes have acknowledged all of its rooms and keys.
+    /// Other nodes have acknowledged all of its rooms and results.
     HandedOver,
 }
 
-/// The wire form of an [`Identity`]: `member`, `generation` and `phase`.
-type IdentityFields = (Member, u32, Phase);
+/// The wire form of an [`Identity`]: `member`, `generation`, `phase` and `thread_count`.
+type IdentityFields = (Member, u32, Phase, u16);
 
 impl From<IdentityFields> for Identity {
-    fn from((member, generation, phase): IdentityFields) -> Self {
-        Self { node_id: member.id.node_id, member: Arc::new(member), generation, phase }
+    fn from((member, generation, phase, thread_count): IdentityFields) -> Self {
+        Self { node_id: member.id.node_id, member: Arc::new(member), generation, phase, thread_count }
     }
 }
 
 impl From<Identity> for IdentityFields {
     fn from(identity: Identity) -> Self {
-        (*identity.member, identity.generation, identity.phase)
+        (*identity.member, identity.generation, identity.phase, identity.thread_count)
     }
 }
 
 impl Identity {
     /// Returns the identity with which `member` starts.
-    pub fn new(member: Member) -> Self {
-        Self::from((member, 0, Phase::Serving))
+    pub fn new(member: Member, thread_count: u16) -> Self {
+        Self::from((member, 0, Phase::Serving, thread_count))
     }
 
     pub fn with_phase(&self, phase: Phase) -> Self {

@@ -1,5 +1,5 @@
 //! What a room costs, and the two limits of a node: on what it leads, and on the replicas that it holds.
-//! See journal/admission-costs.md.
+//! See journal/placement/admission-costs.md.
 
 use framelog_protocol::{COMMAND_BYTES_PER_S, Feature, History, RoomSettings};
 use serde::{Deserialize, Serialize};
@@ -87,13 +87,19 @@ impl MeasuredLoad {
     }
 
     /// A spectator gets a player's frames and sends no inputs, so it costs half a seat.
+    pub fn add_ended_replicas(&mut self, replica_count: usize) {
+        self.ended_room_count += replica_count as u32;
+    }
+
     pub fn add_replica(&mut self, history: &History, is_leader: bool, spectator_count: usize) {
         let settings = history.get_settings();
         let spectator_cost = spectator_count as u32 * get_room_cost(settings) / (2 * settings.seat_count as u32);
         self.spectator_cost = self.spectator_cost.saturating_add(spectator_cost);
         self.ended_room_count += u32::from(history.has_ended());
         if !history.has_ended() {
-            self.started_cost += if is_leader && history.get_frame_count() > 0 { get_room_cost(settings) } else { 0 };
+            // A paused room's load is not in the measurements either, so its capacity stays reserved like a lobby's.
+            let is_playing = history.get_frame_count() > 0 && !history.is_paused();
+            self.started_cost += if is_leader && is_playing { get_room_cost(settings) } else { 0 };
             let remaining_count = settings.frame_limit.saturating_sub(history.get_frame_count());
             let frame_count = remaining_count.min(DISK_HORIZON_S * settings.tick_hz);
             self.disk_growth_bytes += u64::from(frame_count) * (settings.seat_count * settings.input_bytes) as u64;

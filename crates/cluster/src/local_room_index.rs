@@ -3,15 +3,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeBounds;
 
-use framelog_archive::Archive;
-use framelog_protocol::{Member, MemberId, RoomId, ServerAddress};
+use framelog_protocol::{MemberId, RoomId};
 
-use crate::archived_result::find_archived_evidence;
-use crate::directory::{KeyBinding, PUBLICATION_LIFETIME_S};
+use crate::directory::PUBLICATION_LIFETIME_S;
 use crate::load::get_room_cost;
 use crate::owner_scan::OwnerScan;
 use crate::publisher::RecordId;
-use crate::{Host, LocalRoom, NodeLoad};
+use crate::{LocalRoom, NodeLoad};
 
 const RENEWAL_INTERVAL_US: u64 = PUBLICATION_LIFETIME_S as u64 * 500_000;
 
@@ -25,7 +23,7 @@ struct PublicationState {
 }
 
 struct LiveRoom {
-    binding: KeyBinding,
+    cost: u32,
     is_leader: bool,
     publication: PublicationState,
 }
@@ -42,7 +40,7 @@ pub(crate) enum DueWork {
 
 #[derive(Default)]
 pub(crate) struct LocalRoomIndex {
-    live_rooms: BTreeMap<RoomId, Box<LiveRoom>>,
+    live_rooms: BTreeMap<RoomId, LiveRoom>,
     ended_rooms: BTreeMap<RoomId, EndedRoom>,
     schedule: BTreeSet<(u64, RoomId)>,
     /// Only the counts and costs are set.
@@ -54,24 +52,6 @@ pub(crate) struct LocalRoomIndex {
 impl LocalRoomIndex {
     pub fn contains_room(&self, room_id: RoomId) -> bool {
         self.live_rooms.contains_key(&room_id) || self.has_ended(room_id)
-    }
-
-    /// Returns the binding of a live room, or of an ended one whose key has not expired. A result of version 1 has no
-    /// key, so the replica on `host` supplies it.
-    pub fn find_binding(
-        &self,
-        host: &dyn Host,
-        archive: &Archive,
-        local: &Member,
-        room_id: RoomId,
-    ) -> Option<KeyBinding> {
-        if !self.has_ended(room_id) {
-            return self.live_rooms.get(&room_id).map(|room| room.binding.clone());
-        }
-        match find_archived_evidence(archive, local, room_id) {
-            Some(evidence) => evidence.get_binding().cloned(),
-            None => Some(KeyBinding::new(room_id, &host.get_room(room_id)?)),
-        }
     }
 
     pub fn has_ended(&self, room_id: RoomId) -> bool {
@@ -87,10 +67,10 @@ impl LocalRoomIndex {
         let is_leader = room.leader == Some(local_id);
         let is_new = !self.contains_room(room_id);
         if is_new {
-            let (binding, publication) = (KeyBinding::new(room_id, room), PublicationState::default());
-            let live_room = LiveRoom { binding, is_leader, publication };
+            let (cost, publication) = (get_room_cost(room.history.get_settings()), PublicationState::default());
+            let live_room = LiveRoom { cost, is_leader, publication };
             adjust_load(&mut self.load, &live_room, 1);
-            self.live_rooms.insert(room_id, Box::new(live_room));
+            self.live_rooms.insert(room_id, live_room);
             self.schedule.insert((0, room_id));
         } else if let Some(live_room) = self.live_rooms.get_mut(&room_id) {
             adjust_load(&mut self.load, live_room, -1);
@@ -98,18 +78,6 @@ impl LocalRoomIndex {
             adjust_load(&mut self.load, live_room, 1);
         }
         is_new
-    }
-
-    /// Lists `address` after the replicas in the binding of a live room, so that every retry of its creation has it in its tokens.
-    pub fn set_fallback_address(&mut self, room_id: RoomId, address: ServerAddress) {
-        if let Some(live_room) = self.live_rooms.get_mut(&room_id) {
-            let addresses = &mut live_room.binding.client_addresses;
-            *addresses = addresses.iter().copied().take(3).chain([address]).collect();
-        }
-    }
-
-    pub fn iter_live_rooms(&self, range: impl RangeBounds<RoomId>) -> impl Iterator<Item = RoomId> {
-        self.live_rooms.range(range).map(|(room_id, _)| *room_id)
     }
 
     pub fn iter_ended_rooms(&self, range: impl RangeBounds<RoomId>) -> impl Iterator<Item = RoomId> {
@@ -194,5 +162,5 @@ fn adjust_load(load: &mut NodeLoad, room: &LiveRoom, sign: i32) {
         false => (&mut load.followed_room_count, &mut load.followed_cost),
     };
     *room_count = room_count.saturating_add_signed(sign);
-    *cost = cost.saturating_add_signed(sign * get_room_cost(&room.binding.creation.settings) as i32);
+    *cost = cost.saturating_add_signed(sign * room.cost as i32);
 }

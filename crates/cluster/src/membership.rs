@@ -1,33 +1,28 @@
 //! Gossip membership. `foca` (SWIM) detects failures and spreads changes. A pull-based anti-entropy exchange adds what
-//! SWIM lacks: a complete member list for a joining node, and repair after lost updates and partitions. It
-//! covers the running nodes and the [`Departures`].
+//! SWIM lacks: a complete member list for a joining node, and repair after lost updates and partitions.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::num::{NonZeroU8, NonZeroUsize};
 use std::time::Duration;
 
 use foca::{AccumulatingRuntime, Foca, Identity as _, NoCustomBroadcast, PeriodicParams, PostcardCodec, State, Timer};
-use framelog_protocol::{BootId, Member, MemberId, NodeId};
+use framelog_metadata::MemberInfo;
+use framelog_protocol::{BootId, Member, MemberId, NodeId, ServerId};
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 
-use crate::cluster_identity::{ClusterIdentity, IdentityGossip};
-use crate::departures::{self, BucketHashes, Departure, Departures};
-use crate::failure_order::FailureOrder;
+use crate::handshake::Affiliation;
 use crate::identity::{BUCKET_COUNT, DRAIN_GENERATION_COUNT, Identity, Phase, Record, get_bucket, is_down};
-use crate::member_file::{Standing, StoredMember};
 use crate::message::{Context, Destination, Message};
 use crate::round_trip::{QueueingDelay, RoundTripEstimator};
-use crate::view::{OptionalTime, View, ViewEntry, get_server_address, hash_member_id, mix_bits};
-use crate::voters::Version;
-use crate::{ClusterConfig, MAX_MESSAGE_BYTES, NodeState};
+use crate::view::{LARGE_CLUSTER_NODE_COUNT, View, ViewEntry, get_server_address, hash_member_id, mix_bits};
+use crate::{MAX_MESSAGE_BYTES, NodeState};
 
 const MAX_PAYLOAD_BYTES: usize = MAX_MESSAGE_BYTES - 8;
-const MAX_OVERDUE_PAGE_LENGTH: usize = 8;
 const MIN_SYNC_INTERVAL_US: u64 = 100_000;
-pub(crate) const MAX_SYNC_INTERVAL_US: u64 = 2_000_000;
+const MAX_SYNC_INTERVAL_US: u64 = 2_000_000;
 /// A node sends at most 40,000 records a second in answers to digests, after a burst of as many.
 const SENT_RECORD_COST_US: u64 = 25;
 const SENT_RECORD_BURST_US: u64 = 1_000_000;
@@ -36,8 +31,6 @@ const SEED_SEARCH_INTERVAL_US: u64 = 50_000;
 /// A node asks absent seeds and failed nodes at most once in this time for each node that it knows. All nodes ask the
 /// same few, which may be absent only because they are overloaded.
 const ABSENT_NODE_INTERVAL_US: u64 = 5000;
-/// Each node beyond this many adds a random delay, so that all together ask about 40 times a second.
-const LARGE_CLUSTER_NODE_COUNT: usize = 100;
 /// A node that has not joined yet waits a third of its age between such rounds, up to this long.
 const MAX_JOIN_INTERVAL_US: u64 = 1_000_000;
 /// The seeds that a starting node asks in one round, so that a small cluster knows itself after one round trip.
@@ -46,11 +39,7 @@ const STARTING_SEED_COUNT: usize = 3;
 const SUSPICION_TIMEOUT: Duration = Duration::from_secs(3);
 const CHALLENGE_INTERVAL_US: u64 = 250_000;
 /// How long a change of membership counts as recent. Holders have published their rooms to the new owners by then.
-pub(crate) const HANDOVER_DURATION_US: u64 = 10_000_000;
-/// How long a failure counts as recent, in a view that has a majority and in a view that has none. The
-/// first is the default pause timeout of clients, after which a room on failed nodes has ended for its players.
-pub(crate) const VOTER_LIFETIME_US: u64 = 60_000_000;
-const MINORITY_VOTER_LIFETIME_US: u64 = 600_000_000;
+const HANDOVER_DURATION_US: u64 = 10_000_000;
 /// A starting node trusts its member list once that has not changed for this long, or after `MAX_SETTLE_US`.
 const SETTLE_US: u64 = 300_000;
 const MAX_SETTLE_US: u64 = 3_000_000;
@@ -71,19 +60,12 @@ pub(crate) enum MembershipMessage {
         sender: Box<Record>,
         bucket_hashes: [u32; BUCKET_COUNT],
         timestamp: Timestamp,
-        departure_hashes: Box<BucketHashes>,
-        voter_version: Version,
     },
     /// `timestamp` is that of the digest.
     DigestReply {
         timestamp: Timestamp,
-        identity: IdentityGossip,
     },
     Records(Vec<Record>),
-    Departures(Vec<(NodeId, Departure)>),
-    /// From a node that has joined after these failed. The reply has those that are awaited as part of a mass failure.
-    OverdueRequest(Vec<NodeId>),
-    OverdueMembers(Vec<StoredMember>),
 }
 
 pub(crate) struct Membership {
@@ -95,26 +77,21 @@ pub(crate) struct Membership {
     /// Nodes that run according to the local list and are down according to another's, with the time until which they
     /// may refute it. After a partition, each side holds such records for the whole other side.
     disputed_records: BTreeMap<NodeId, (Record, u64)>,
-    pub cluster_identity: ClusterIdentity,
-    departures: Departures,
-    failure_order: FailureOrder,
+    pub affiliation: Affiliation,
+    /// The servers that the disk has named at the start as running or recently failed.
+    expected_server_ids: BTreeSet<ServerId>,
+    /// The boot of each server that the member table lists as left. Gossip may have missed its exit.
+    left_boot_ids: BTreeMap<ServerId, BootId>,
     round_trip: RoundTripEstimator,
     queueing_delay: QueueingDelay,
     rng: SmallRng,
     view: View,
     is_view_stale: bool,
-    /// The nodes that have stopped being alive in their zone since [`Self::take_departed_members`].
-    departed_members: Vec<Member>,
-    /// The nodes that have joined, or returned after being down, since [`Self::take_arrived_node_ids`].
-    arrived_node_ids: Vec<NodeId>,
     /// When each node that changed recently was first seen in its current state.
     changed_members: BTreeMap<MemberId, u64>,
-    /// When each missing node that is still a voter was first seen as missing.
-    failed_voters: BTreeMap<NodeId, u64>,
     /// When the view first had three servers, and when it last changed.
     usable_since_us: Option<u64>,
     last_change_us: u64,
-    formation_delay_us: u64,
     next_challenge_us: u64,
     challenged_ids: Vec<MemberId>,
     started_us: u64,
@@ -128,44 +105,46 @@ pub(crate) struct Membership {
     has_left: bool,
 }
 
+/// Every node sends each update `max_transmissions` times. In a large cluster fewer suffice: about one node in 150
+/// then misses an update, and gets it with its next digest. See journal/registry/readiness-by-survey.md.
+fn build_gossip_config(is_large: bool) -> foca::Config {
+    let (max_transmissions, fanout) = if is_large { (5, 2) } else { (10, 3) };
+    let num_members = NonZeroUsize::new(fanout).expect("fanout is not zero");
+    foca::Config {
+        probe_period: Duration::from_millis(500),
+        probe_rtt: Duration::from_millis(200),
+        num_indirect_probes: NonZeroUsize::new(3).expect("3 is not zero"),
+        max_transmissions: NonZeroU8::new(max_transmissions).expect("max_transmissions is not zero"),
+        suspect_to_down_after: SUSPICION_TIMEOUT,
+        remove_down_after: Some(DOWN_RECORD_LIFETIME),
+        max_packet_size: NonZeroUsize::new(MAX_PAYLOAD_BYTES).expect("MAX_PAYLOAD_BYTES is not zero"),
+        notify_down_members: true,
+        periodic_announce: None,
+        periodic_announce_to_down_members: None,
+        periodic_gossip: Some(PeriodicParams { frequency: Duration::from_millis(200), num_members }),
+    }
+}
+
 impl Membership {
-    pub fn new(local: Member, config: &mut ClusterConfig, random_seed: u64, now_us: u64) -> Self {
-        let fanout = NonZeroUsize::new(3).expect("3 is not zero");
-        let gossip_config = foca::Config {
-            probe_period: Duration::from_millis(500),
-            probe_rtt: Duration::from_millis(200),
-            num_indirect_probes: fanout,
-            max_transmissions: NonZeroU8::new(10).expect("10 is not zero"),
-            suspect_to_down_after: SUSPICION_TIMEOUT,
-            remove_down_after: Some(DOWN_RECORD_LIFETIME),
-            max_packet_size: NonZeroUsize::new(MAX_PAYLOAD_BYTES).expect("MAX_PAYLOAD_BYTES is not zero"),
-            notify_down_members: true,
-            periodic_announce: None,
-            periodic_announce_to_down_members: None,
-            periodic_gossip: Some(PeriodicParams { frequency: Duration::from_millis(200), num_members: fanout }),
-        };
-        let identity = Identity::new(local);
+    pub fn new(local: Member, thread_count: u16, random_seed: u64, now_us: u64) -> Self {
+        let identity = Identity::new(local, thread_count);
         let mut membership = Self {
-            foca: Foca::new(identity, gossip_config, SmallRng::seed_from_u64(random_seed), PostcardCodec),
+            foca: Foca::new(identity, build_gossip_config(false), SmallRng::seed_from_u64(random_seed), PostcardCodec),
             runtime: AccumulatingRuntime::new(),
             timers: BTreeMap::new(),
             timer_count: 0,
             disputed_records: BTreeMap::new(),
-            cluster_identity: ClusterIdentity::new(local, now_us),
-            departures: Departures::default(),
-            failure_order: FailureOrder::default(),
+            affiliation: Affiliation::default(),
+            expected_server_ids: BTreeSet::new(),
+            left_boot_ids: BTreeMap::new(),
             round_trip: RoundTripEstimator::default(),
             queueing_delay: QueueingDelay::default(),
             rng: SmallRng::seed_from_u64(!random_seed),
             view: View::default(),
             is_view_stale: true,
-            departed_members: Vec::new(),
-            arrived_node_ids: Vec::new(),
             changed_members: BTreeMap::new(),
-            failed_voters: BTreeMap::new(),
             usable_since_us: None,
             last_change_us: 0,
-            formation_delay_us: config.formation_delay_us,
             next_challenge_us: 0,
             challenged_ids: Vec::new(),
             started_us: now_us,
@@ -176,7 +155,6 @@ impl Membership {
             sync_target: None,
             has_left: false,
         };
-        membership.cluster_identity.set_seed_addresses(std::mem::take(&mut config.seed_addresses), &Default::default());
         membership.refresh_view(now_us);
         membership
     }
@@ -184,27 +162,6 @@ impl Membership {
     /// Returns the membership as of the last [`Self::advance`].
     pub fn get_view(&self) -> &View {
         &self.view
-    }
-
-    pub fn get_view_mut(&mut self) -> &mut View {
-        &mut self.view
-    }
-
-    /// Returns whether a node is about to be listed as down, unless it objects.
-    pub fn has_suspects(&self) -> bool {
-        let is_refuted = |identity: &Identity| {
-            identity.member.id.boot_id == BootId::UNKNOWN
-                && self.departures.has_later_handover(identity.addr(), identity.generation)
-        };
-        self.foca.iter_members().any(|record| record.state() == State::Suspect && !is_refuted(record.id()))
-    }
-
-    pub fn take_departed_members(&mut self) -> Vec<Member> {
-        std::mem::take(&mut self.departed_members)
-    }
-
-    pub fn take_arrived_node_ids(&mut self) -> Vec<NodeId> {
-        std::mem::take(&mut self.arrived_node_ids)
     }
 
     pub fn add_round_trip_sample(&mut self, round_trip_us: u64) {
@@ -215,89 +172,30 @@ impl Membership {
         self.round_trip.get_estimate_us()
     }
 
-    pub fn get_generation(&self) -> u32 {
-        self.foca.identity().generation
-    }
-
-    pub fn get_departures(&self) -> &Departures {
-        &self.departures
-    }
-
-    /// Adds what an earlier run knew. Gossip probes and spreads its voters, and the view lists each as failed until a run
-    /// or a handover of it is heard of.
-    pub fn restore_members(&mut self, now_us: u64, members: Vec<StoredMember>, departures: Vec<(NodeId, Departure)>) {
-        self.departures.merge_entries(departures);
-        for &StoredMember { member, generation, standing } in &members {
-            let identity = Identity::new(member).with_generation(generation);
-            if identity.addr() == self.foca.identity().addr() {
-                self.supersede_record(&identity);
-                continue;
-            }
-            let record = match standing {
-                Standing::Voter | Standing::ReplacedVoter => Record::alive(identity),
-                Standing::Failed | Standing::Overdue | Standing::OverdueMajority => {
-                    Record::new(identity, 0, State::Down)
-                }
-                Standing::HandedOver => Record::new(identity.with_phase(Phase::HandedOver), 0, State::Down),
-            };
-            log_error(self.foca.apply_many([record].into_iter(), false, &mut self.runtime));
-        }
+    /// Lists the members of an earlier run as down. Digests look for them, and any record of theirs replaces these.
+    pub fn restore_members(&mut self, now_us: u64, members: Vec<Member>) {
+        let local_id = self.foca.identity().addr();
+        let records = members.into_iter().filter(|member| member.id.node_id != local_id).map(|member| {
+            let member = Member { id: MemberId { boot_id: BootId::UNKNOWN, ..member.id }, ..member };
+            Record::new(Identity::new(member, u16::MAX), 0, State::Down)
+        });
+        log_error(self.foca.apply_many(records, false, &mut self.runtime));
         self.is_view_stale = true;
         self.refresh_view(now_us);
-        for stored in members.iter().filter(|stored| stored.standing != Standing::Voter) {
-            if !stored.standing.is_voter() {
-                self.failed_voters.remove(&stored.member.id.node_id);
-            }
-            match stored.standing {
-                Standing::Overdue => self.view.add_to_mass_failure(stored.member.id.node_id, false),
-                Standing::OverdueMajority => self.view.add_to_mass_failure(stored.member.id.node_id, true),
-                _ => _ = self.changed_members.remove(&stored.member.id),
-            }
-            self.is_view_stale = true;
-        }
-        self.refresh_view(now_us);
     }
 
-    /// Stops waiting for missing nodes that cannot hide a room.
-    pub fn release_nodes(&mut self, node_ids: &[NodeId]) {
-        for entry in node_ids.iter().filter_map(|node_id| self.view.get_entry(*node_id)) {
-            self.changed_members.remove(&entry.member.id);
-            if entry.member.id.boot_id == BootId::UNKNOWN {
-                self.failed_voters.remove(&entry.member.id.node_id);
-            }
-            self.is_view_stale = true;
-        }
+    pub fn expect_servers(&mut self, server_ids: impl Iterator<Item = ServerId>) {
+        self.expected_server_ids.extend(server_ids);
     }
 
-    /// Notes that `node_ids` may have the only copies of keys, if the local node still awaits them.
-    pub fn add_missing_majority(&mut self, node_ids: &[NodeId]) {
-        for &node_id in node_ids {
-            let entry = self.view.get_entry(node_id);
-            if entry.is_some_and(|entry| entry.is_missing() && entry.has_changed && !entry.was_majority) {
-                self.view.add_to_mass_failure(node_id, true);
-                self.is_view_stale = true;
-            }
-        }
+    pub fn get_expected_servers(&self) -> &BTreeSet<ServerId> {
+        &self.expected_server_ids
     }
 
-    /// Notes that a node had published all its records at `requested_us` or later.
-    pub fn record_confirmation(&mut self, member_id: MemberId, requested_us: u64) {
-        self.failure_order.record_confirmation(member_id, requested_us);
-    }
-
-    /// Returns the nodes whose confirmation would show that they have outlived the recent failures.
-    pub fn poll_survivors(&mut self, now_us: u64) -> Vec<Member> {
-        let (mut order, local_id) = (std::mem::take(&mut self.failure_order), self.foca.identity().member.id);
-        let batch = order.poll_batch(now_us, local_id, &self.view, || self.has_suspects());
-        self.failure_order = order;
-        batch.into_iter().copied().collect()
-    }
-
-    /// Records the handover of a node that no longer exists, and was last known at `generation`.
-    pub fn retire_node(&mut self, node_id: NodeId, generation: u32) {
-        let latest = self.departures.get_departure(node_id).map_or(0, |departure| departure.generation).max(generation);
-        self.departures.record_departure(node_id, latest.saturating_add(DRAIN_GENERATION_COUNT), false);
-        self.is_view_stale = true;
+    pub fn set_left_servers<'a>(&mut self, servers: impl Iterator<Item = &'a MemberInfo>) {
+        let boot_ids = BTreeMap::from_iter(servers.map(|server| (server.server_id, server.boot_id)));
+        self.is_view_stale |= boot_ids != self.left_boot_ids;
+        self.left_boot_ids = boot_ids;
     }
 
     pub fn begin_drain(&mut self, now_us: u64) {
@@ -314,15 +212,7 @@ impl Membership {
             self.supersede_identity(self.foca.identity().with_phase(Phase::HandedOver));
         }
         let record = Record::new(self.foca.identity().clone(), 0, State::Down);
-        // No other node may have pulled the handovers of `retire_node` yet.
-        let server_id = context.local.id.node_id.server_id;
-        let departures = Vec::from_iter(
-            self.departures
-                .iter_entries()
-                .filter(|(node_id, departure)| node_id.server_id == server_id && !departure.has_failed),
-        );
         for entry in self.view.get_entries().iter().filter(|entry| entry.state != NodeState::Down) {
-            send_departures(context, &entry.member, &departures);
             send_records(context, &entry.member, vec![record.clone()]);
         }
         log_error(self.foca.leave_cluster(&mut self.runtime));
@@ -349,35 +239,17 @@ impl Membership {
         }
         match message {
             MembershipMessage::Swim(bytes) => log_error(self.foca.handle_data(&bytes, &mut self.runtime)),
-            MembershipMessage::Digest { sender: record, bucket_hashes, timestamp, departure_hashes, .. } => {
-                let identity = self.cluster_identity.get_gossip(context.now_us);
-                context
-                    .send_message(sender, Message::Membership(MembershipMessage::DigestReply { timestamp, identity }));
-                match self.find_later_departure(record.id()) {
-                    Some(departure) => send_records(context, sender, vec![departure]),
-                    None => self.apply_record(context, sender, *record),
-                }
-                self.send_differences(context, sender, &bucket_hashes, &departure_hashes);
+            MembershipMessage::Digest { sender: record, bucket_hashes, timestamp } => {
+                context.send_message(sender, Message::Membership(MembershipMessage::DigestReply { timestamp }));
+                self.apply_record(context, sender, *record);
+                self.send_differences(context, sender, &bucket_hashes);
             }
-            MembershipMessage::Departures(entries) => self.is_view_stale |= self.departures.merge_entries(entries),
-            MembershipMessage::OverdueRequest(node_ids) => {
-                let entries = node_ids.into_iter().filter_map(|node_id| self.view.get_entry(node_id));
-                let members = Vec::from_iter(entries.filter(|entry| entry.is_overdue()).map(StoredMember::new));
-                for page in members.chunks(MAX_OVERDUE_PAGE_LENGTH) {
-                    context.send_message(sender, Message::Membership(MembershipMessage::OverdueMembers(page.to_vec())));
-                }
-            }
-            MembershipMessage::OverdueMembers(mut members) => {
-                members.retain(|stored| self.view.get_entry(stored.member.id.node_id).is_none());
-                self.restore_members(context.now_us, members, Vec::new());
-            }
-            MembershipMessage::DigestReply { timestamp, identity } => {
+            MembershipMessage::DigestReply { timestamp } => {
                 if timestamp.receiver_boot_id == sender.id.boot_id {
                     let round_trip_us = context.now_us.saturating_sub(timestamp.sent_us);
                     self.round_trip.add_sample(round_trip_us);
                     self.queueing_delay.add_sample(context.now_us, sender.id.node_id.server_id, round_trip_us);
                 }
-                self.cluster_identity.handle_gossip(context.now_us, identity);
             }
             MembershipMessage::Records(records) => {
                 for record in records {
@@ -389,13 +261,7 @@ impl Membership {
     }
 
     /// Answers a digest, unless the node has sent too many records. All nodes of a starting cluster ask the same few seeds.
-    fn send_differences(
-        &mut self,
-        context: &mut Context,
-        receiver: &Member,
-        bucket_hashes: &BucketHashes,
-        departure_hashes: &BucketHashes,
-    ) {
+    fn send_differences(&mut self, context: &mut Context, receiver: &Member, bucket_hashes: &[u32; BUCKET_COUNT]) {
         if self.sent_records_until_us > context.now_us + SENT_RECORD_BURST_US {
             return;
         }
@@ -410,7 +276,6 @@ impl Membership {
         self.sent_records_until_us =
             self.sent_records_until_us.max(context.now_us) + records.len() as u64 * SENT_RECORD_COST_US;
         send_records(context, receiver, records);
-        send_departures(context, receiver, &self.departures.list_differing_entries(departure_hashes));
     }
 
     pub fn advance(&mut self, context: &mut Context) {
@@ -419,8 +284,8 @@ impl Membership {
         }
         let now_us = context.now_us;
         while let Some(timer) = self.timers.first_entry().filter(|timer| timer.key().0 <= now_us).map(|e| e.remove()) {
-            if matches!(timer, Timer::RemoveDown(_)) && (self.view.alive_server_count < 3 || !self.view.has_majority) {
-                // New rooms name a server that is down as their third member, and a minority must stay one.
+            if matches!(timer, Timer::RemoveDown(_)) && self.view.alive_server_count < 3 {
+                // New rooms name a server that is down as their third member.
                 self.schedule_timer(now_us, DOWN_RECORD_LIFETIME, timer);
                 continue;
             }
@@ -456,8 +321,7 @@ impl Membership {
     }
 
     fn has_running_seed(&self) -> bool {
-        let seeds = self.cluster_identity.get_seed_addresses();
-        self.view.iter_alive().any(|member| seeds.contains(&member.peer_address))
+        self.view.iter_alive().any(|member| self.affiliation.get_seed_addresses().contains(&member.peer_address))
     }
 
     /// Tells each node that the local one is about to declare down. SWIM only gossips a suspicion, and one that was
@@ -489,30 +353,11 @@ impl Membership {
     fn update_settling(&mut self, now_us: u64) {
         if self.view.known_server_count >= 3 && self.view.alive_server_count >= 2 {
             let usable_since_us = *self.usable_since_us.get_or_insert(now_us);
-            if !self.cluster_identity.has_cluster_id() && now_us < usable_since_us + self.formation_delay_us {
-                // A running cluster's id arrives before its member list, so `SETTLE_US` begins only with the id.
-                self.last_change_us = now_us;
-            }
             self.view.is_settled |= now_us >= (self.last_change_us + SETTLE_US).min(usable_since_us + MAX_SETTLE_US);
         }
-        if self.view.is_settled {
-            let is_member = |address| self.view.get_entries().iter().any(|entry| entry.member.peer_address == address);
-            let boot_hash = hash_member_id(self.foca.identity().member.id);
-            self.cluster_identity.handle_settled_view(now_us, boot_hash, is_member);
-        }
         let changed_count = self.changed_members.len();
-        self.changed_members.retain(|member_id, seen_us| {
-            // Nothing is handed over while the missing nodes may be a running majority, or all holders of a room.
-            let is_held_back = !self.view.has_majority
-                || self.view.has_mass_failure
-                    && self.view.get_entry(member_id.node_id).is_some_and(ViewEntry::is_missing);
-            *seen_us = if is_held_back { now_us } else { *seen_us };
-            now_us < *seen_us + HANDOVER_DURATION_US
-        });
-        let voter_count = self.failed_voters.len();
-        let lifetime_us = if self.view.has_majority { VOTER_LIFETIME_US } else { MINORITY_VOTER_LIFETIME_US };
-        self.failed_voters.retain(|_, failed_us| now_us < *failed_us + lifetime_us);
-        self.is_view_stale |= self.changed_members.len() != changed_count || self.failed_voters.len() != voter_count;
+        self.changed_members.retain(|_, seen_us| now_us < *seen_us + HANDOVER_DURATION_US);
+        self.is_view_stale |= self.changed_members.len() != changed_count;
     }
 
     /// Pulls from one running node, and from one seed and one failed node that the view does not list as running.
@@ -521,7 +366,7 @@ impl Membership {
         let get_destination = |entry: &ViewEntry| Destination::from(&*entry.member);
         let running_entries = || remote_entries().filter(|entry| entry.state != NodeState::Down);
         // Thread 0 is always a seed of its own server's threads.
-        let (seeds, server_address) = (self.cluster_identity.get_seed_addresses(), get_server_address(&context.local));
+        let (seeds, server_address) = (self.affiliation.get_seed_addresses(), get_server_address(&context.local));
         let seeds = seeds.iter().copied().chain((!seeds.contains(&server_address)).then_some(server_address));
         let remote_seeds = seeds.filter(|seed| *seed != context.local.peer_address);
         let absent_seeds =
@@ -537,13 +382,8 @@ impl Membership {
         let target_count = if self.poll_absent_sync(context.now_us) { usize::MAX } else { 1 };
         for target in targets.into_iter().chain(seed_targets).take(target_count).flatten() {
             let timestamp = Timestamp { sent_us: context.now_us, receiver_boot_id: target.boot_id };
-            let digest = MembershipMessage::Digest {
-                sender: Box::new(self.get_local_record()),
-                bucket_hashes,
-                timestamp,
-                departure_hashes: Box::new(*self.departures.get_bucket_hashes()),
-                voter_version: self.view.voters.get_version(),
-            };
+            let digest =
+                MembershipMessage::Digest { sender: Box::new(self.get_local_record()), bucket_hashes, timestamp };
             context.send_message(target, Message::Membership(digest));
         }
     }
@@ -555,6 +395,7 @@ impl Membership {
             .clamp(join_interval_us.min(MAX_JOIN_INTERVAL_US), MAX_SYNC_INTERVAL_US);
         let is_due = now_us >= self.next_absent_sync_us;
         if is_due {
+            // Each further node adds a random delay, so that all together ask about 40 times a second.
             let further_node_count = self.view.iter_alive().len().saturating_sub(LARGE_CLUSTER_NODE_COUNT) as u64;
             let jitter_us = mix_bits(hash_member_id(self.foca.identity().member.id) ^ now_us)
                 % (further_node_count * SEED_SEARCH_INTERVAL_US + 1);
@@ -601,14 +442,6 @@ impl Membership {
         }
     }
 
-    /// Returns a record that makes a new run raise its generation, if its node has departed at a higher one. Its failure
-    /// would otherwise be taken for one from before that departure.
-    fn find_later_departure(&self, identity: &Identity) -> Option<Record> {
-        let departure = self.departures.get_departure(identity.addr())?;
-        (departure.generation > identity.generation)
-            .then(|| Record::new(identity.with_generation(departure.generation), 0, State::Down))
-    }
-
     /// Raises the local generation above that of `other`, an identity of the local node.
     fn supersede_record(&mut self, other: &Identity) {
         let local = self.foca.identity();
@@ -647,78 +480,37 @@ impl Membership {
     }
 
     fn refresh_view(&mut self, now_us: u64) {
-        if !std::mem::take(&mut self.is_view_stale) && !self.view.needs_refresh {
+        if !std::mem::take(&mut self.is_view_stale) {
             return;
         }
         let mut changed_members = std::mem::take(&mut self.changed_members);
-        let mut departures = std::mem::take(&mut self.departures);
-        let mut failed_voters = BTreeMap::new();
         let entries = self.iter_records().map(|record| {
-            let Identity { member, phase, generation, .. } = record.id().clone();
-            let (node_id, is_restored) = (member.id.node_id, member.id.boot_id == BootId::UNKNOWN);
-            let state = match (is_down(&record) || is_restored, phase) {
+            let Identity { member, phase, thread_count, .. } = record.id().clone();
+            let MemberId { node_id, boot_id } = member.id;
+            let state = match (is_down(&record), phase) {
                 (true, _) | (_, Phase::HandedOver) => NodeState::Down,
                 (false, Phase::Draining) => NodeState::Draining,
                 (false, Phase::Serving) => NodeState::Alive,
             };
-            let old_entry = self.view.get_entry(node_id);
-            let has_new_state = old_entry.is_none_or(|old| old.member != member || old.state != state);
-            let has_new_generation = old_entry.is_none_or(|old| old.generation != generation);
-            if state == NodeState::Down && !is_restored && (has_new_state || has_new_generation) {
-                departures.record_departure(node_id, generation, phase != Phase::HandedOver);
-            }
-            let has_handed_over = state == NodeState::Down
-                && (departures.has_later_handover(node_id, generation)
-                    || phase == Phase::HandedOver && !departures.has_later_failure(node_id, generation));
-            let is_missing = state == NodeState::Down && !has_handed_over;
-            let is_newly_missing = is_missing && old_entry.is_none_or(|old| !old.is_missing());
-            if has_new_state || is_newly_missing {
+            if self.view.get_entry(node_id).is_none_or(|old| old.member != member || old.state != state) {
                 changed_members.insert(member.id, now_us);
             }
-            let failed_us = if is_newly_missing { Some(now_us) } else { self.failed_voters.get(&node_id).copied() };
-            failed_voters.extend(failed_us.filter(|_| is_missing).map(|failed_us| (node_id, failed_us)));
-            let restarted_us = match old_entry {
-                Some(old) if old.member.id == member.id => old.restarted_us.get(),
-                None if self.view.is_settled => None,
-                _ => Some(now_us),
+            let is_left_run = |left_id: &BootId| {
+                [BootId::UNKNOWN, left_id.derive_thread_boot(node_id.thread_index)].contains(&boot_id)
             };
-            let earlier_down_us = old_entry.filter(|_| !is_newly_missing).and_then(|old| old.down_since_us.get());
-            ViewEntry {
-                state,
-                generation,
-                has_failed: is_missing && phase == Phase::Serving,
-                has_handed_over,
-                has_changed: changed_members.contains_key(&member.id),
-                is_voter: state != NodeState::Down || failed_voters.contains_key(&node_id),
-                is_in_mass_failure: is_missing && old_entry.is_some_and(|old| old.is_in_mass_failure),
-                was_majority: is_missing && old_entry.is_some_and(|old| old.was_majority),
-                restarted_us: OptionalTime::new(restarted_us),
-                has_earlier_run: old_entry.is_some_and(|old| old.has_earlier_run || old.member.id != member.id)
-                    || node_id == self.foca.identity().addr() && self.cluster_identity.is_cluster_older_than_run(),
-                has_earlier_failure: old_entry.is_some_and(|old| match old.member.id == member.id {
-                    true => old.has_earlier_failure,
-                    false => !old.has_handed_over,
-                }),
-                down_since_us: OptionalTime::new(earlier_down_us.or(Some(now_us)).filter(|_| state == NodeState::Down)),
-                member,
-            }
+            let has_handed_over = phase == Phase::HandedOver
+                || state == NodeState::Down && self.left_boot_ids.get(&node_id.server_id).is_some_and(is_left_run);
+            let has_failed = state == NodeState::Down && !has_handed_over && phase == Phase::Serving;
+            let has_changed = changed_members.contains_key(&member.id);
+            ViewEntry { member, state, thread_count, has_failed, has_handed_over, has_changed }
         });
-        let entries = entries.collect();
-        let mut view =
-            View::new(entries, std::mem::take(&mut self.view.voters), &self.failure_order.confirmation_times);
-        self.departures = departures;
+        let mut view = View::new(entries.collect());
         view.is_settled = self.view.is_settled;
         if view.fingerprint != self.view.fingerprint {
             self.last_change_us = now_us;
-            let has_departed = |old: &&Member| {
-                let entry = view.get_entry(old.id.node_id);
-                entry.is_none_or(|entry| entry.state != NodeState::Alive || entry.member.zone != old.zone)
-            };
-            self.departed_members.extend(self.view.iter_alive().filter(has_departed));
-            let was_absent = |id: &NodeId| self.view.get_entry(*id).is_none_or(|old| old.state == NodeState::Down);
-            self.arrived_node_ids.extend(view.iter_alive().map(|member| member.id.node_id).filter(was_absent));
+            log_error(self.foca.set_config(build_gossip_config(view.is_large())));
         }
-        (self.view, self.changed_members, self.failed_voters) = (view, changed_members, failed_voters);
+        (self.view, self.changed_members) = (view, changed_members);
     }
 
     fn schedule_timer(&mut self, now_us: u64, delay: Duration, timer: Timer<Identity>) {
@@ -747,12 +539,6 @@ impl Membership {
             }
             self.is_view_stale = true;
         }
-    }
-}
-
-fn send_departures(context: &mut Context, receiver: &Member, entries: &[(NodeId, Departure)]) {
-    for page in entries.chunks(departures::MAX_PAGE_LENGTH) {
-        context.send_message(receiver, Message::Membership(MembershipMessage::Departures(page.to_vec())));
     }
 }
 

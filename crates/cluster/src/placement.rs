@@ -12,7 +12,8 @@ use crate::view::{View, count_zones, hash_member_id, hash_members, hash_node_id,
 use crate::{NodeLoad, NodeState, PlacementHost, UnavailableReason};
 
 /// How long a room goes without its third copy before it puts two in one zone, if no player could undo that zone's wipe.
-/// It leaves 10 s for the repair before a further death 30 s after the first. See journal/waiting-for-a-zone.md.
+/// It leaves 10 s for the repair before a further death 30 s after the first. See
+/// journal/placement/waiting-for-a-zone.md.
 pub const ZONE_WAIT_US: u64 = 20_000_000;
 /// Below this utilization a node moves no running room for balance: the imbalance is harmless, and a move is not free.
 pub const MIN_BALANCED_UTILIZATION: f32 = 0.5;
@@ -40,7 +41,7 @@ struct Demand {
     priority: ReplicaPriority,
 }
 
-/// A directory owner's suggestion for a new room.
+/// An adviser's suggestion for a new room.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Placement {
     /// The leader first.
@@ -49,6 +50,8 @@ pub(crate) struct Placement {
     verified_member_count: u8,
     /// The members' scores in millionths, weighted by their share of the room's work, and any penalty.
     utilization: u32,
+    /// The adviser counts on the reserve. The leader may have no peer in the lost zone, and would refuse until gossip tells it.
+    pub is_reserve_released: bool,
 }
 
 impl Placement {
@@ -131,7 +134,8 @@ impl Planner<'_> {
         let is_unproven = [leader, left, right].iter().all(|load| load.is_address_unproven);
         let penalty = u32::from(is_unproven) * UNPROVEN_ADDRESSES_PENALTY + u32::from(slow_count) * SLOW_MEMBER_PENALTY;
         let utilization = ((utilization * 1e6) as u32).saturating_add(penalty);
-        Placement { members, verified_member_count: count_members(Suitability::Available) + slow_count, utilization }
+        let verified_member_count = count_members(Suitability::Available) + slow_count;
+        Placement { members, verified_member_count, utilization, is_reserve_released: self.admission_share >= 1.0 }
     }
 
     /// Returns the least loaded choice of copyset and leader, which is `leader_id` if that is given. `salt` breaks ties.
@@ -251,7 +255,7 @@ impl Planner<'_> {
     pub fn suggest_placement(&mut self, cost: u32, salt: u64) -> Result<Placement, UnavailableReason> {
         let demand = Demand { cost, priority: ReplicaPriority::Creation };
         let placement = self.rate_placement(self.choose_members(demand, None, salt)?, demand);
-        // One of the three owners' suggestions is taken. Counting it keeps a burst from landing on one node.
+        // One of the three advisers' suggestions is taken. Counting it keeps a burst from landing on one node.
         self.add_expected_cost(&placement.members[0], cost.div_ceil(3), 0);
         for follower in &placement.members[1..] {
             self.add_expected_cost(follower, 0, cost.div_ceil(3));
@@ -285,7 +289,7 @@ impl Planner<'_> {
             false => UnavailableReason::NotAcceptingRooms,
         };
         // A node that knows only its own load cannot speak for the cluster.
-        let refusal = if known.clone().count() > 1 { shortage } else { UnavailableReason::Timeout };
+        let refusal = if known.clone().count() > 1 { shortage.clone() } else { UnavailableReason::Timeout };
         let get_score = |member| self.get_load(&member).map(|load| (load.get_leader_score() * 1e6) as u32);
         let leaders = known.filter(|(member, _)| may_lead(member));
         let (leader, _) = leaders.min_by_key(|&(member, rating)| (rating, get_score(member))).ok_or(refusal)?;
@@ -344,7 +348,9 @@ impl Planner<'_> {
             let tie_breaker = get_tie_breaker(candidate, members, noise_seed);
             let shares_zone = !is_in_other_zone(candidate, members);
             let class = if suitability == Suitability::Slow && !shares_zone { usable } else { suitability.max(usable) };
-            ((class, shares_zone, suitability, utilization, tie_breaker), *candidate)
+            // A failed node may return, but a recovery would wait for a drained one for ever.
+            let has_left = self.view.get_entry(candidate.id.node_id).is_some_and(|entry| entry.has_handed_over);
+            (((class, has_left), shares_zone, suitability, utilization, tie_breaker), *candidate)
         };
         // The peers include superseded boots. A room that named one would count a disk lost before its creation as damaged.
         let peers =

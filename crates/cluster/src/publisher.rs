@@ -7,12 +7,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use framelog_protocol::{Member, MemberId, RoomId, ServerId};
 use serde::{Deserialize, Serialize};
 
-use crate::Host;
-use crate::directory::KeyBinding;
 use crate::message::{Context, Message};
 use crate::view::{Shard, View};
 
-const MAX_BATCH_BYTES: usize = 800;
+/// A publication has up to 15 bytes.
+const MAX_BATCH_LENGTH: usize = 53;
 /// The unacknowledged batches for one owner.
 const MAX_BATCH_COUNT: usize = 8;
 const MIN_RETRANSMIT_INTERVAL_US: u64 = 40_000;
@@ -22,44 +21,31 @@ const MAX_RETRANSMIT_INTERVAL_US: u64 = 640_000;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum RecordId {
     LiveRoom(RoomId),
-    Key(u128),
     EndedRoom(RoomId),
 }
 
 impl RecordId {
+    pub fn get_room_id(self) -> RoomId {
+        let (Self::LiveRoom(room_id) | Self::EndedRoom(room_id)) = self;
+        room_id
+    }
+
     pub fn get_shard(self) -> Shard {
-        match self {
-            Self::LiveRoom(room_id) | Self::EndedRoom(room_id) => Shard::from_room_id(room_id),
-            Self::Key(idempotency_hash) => Shard::from_idempotency_hash(idempotency_hash),
-        }
+        Shard::from_room_id(self.get_room_id())
     }
 }
 
+/// The sender holds the room for `lifetime_s` more; 0 withdraws it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Publication {
-    /// The sender holds the room for `lifetime_s` more; 0 withdraws it.
-    Room { room_id: RoomId, lifetime_s: u32, binding: Option<Box<KeyBinding>> },
-    /// From one owner to the next, because a key outlives the replicas of its room.
-    Key {
-        idempotency_hash: u128,
-        lifetime_s: u32,
-        binding: Option<Box<KeyBinding>>,
-        is_chosen: bool,
-        stalled_room_ids: Vec<RoomId>,
-    },
+pub(crate) struct Publication {
+    pub room_id: RoomId,
+    pub lifetime_s: u32,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum PublicationMessage {
-    Batch {
-        batch_id: u64,
-        publications: Vec<Publication>,
-        /// The sender's retention, from which the lifetimes of its ended rooms follow.
-        retention_s: u32,
-    },
-    Acknowledgement {
-        batch_id: u64,
-    },
+    Batch { batch_id: u64, publications: Vec<Publication> },
+    Acknowledgement { batch_id: u64 },
 }
 
 struct Batch {
@@ -86,19 +72,11 @@ impl OwnerQueue {
         self.unsent_records.len() + self.batches.iter().map(|batch| batch.record_ids.len()).sum::<usize>()
     }
 
-    fn add_batch(&mut self, now_us: u64, batch_id: u64, describe_record: impl Fn(RecordId) -> Option<Publication>) {
-        let (mut record_ids, mut publications, mut byte_count) = (Vec::new(), Vec::new(), 0);
-        while let Some(&record_id) = self.unsent_records.first() {
-            if let Some(publication) = describe_record(record_id) {
-                byte_count += postcard::experimental::serialized_size(&publication).expect("it is serializable");
-                if byte_count > MAX_BATCH_BYTES && !publications.is_empty() {
-                    break;
-                }
-                record_ids.push(record_id);
-                publications.push(publication);
-            }
-            self.unsent_records.pop_first();
-        }
+    fn add_batch(&mut self, now_us: u64, batch_id: u64, get_lifetime_s: impl Fn(RoomId) -> u32) {
+        let record_ids = Vec::from_iter(std::iter::from_fn(|| self.unsent_records.pop_first()).take(MAX_BATCH_LENGTH));
+        let room_ids = record_ids.iter().map(|record_id| record_id.get_room_id());
+        let publications =
+            room_ids.map(|room_id| Publication { room_id, lifetime_s: get_lifetime_s(room_id) }).collect();
         let retransmit_interval_us = MIN_RETRANSMIT_INTERVAL_US;
         self.batches.push(Batch {
             batch_id,
@@ -149,27 +127,19 @@ impl Publisher {
         Some(now_us - batch.created_us)
     }
 
-    /// Sends new batches and repeats those that are overdue. `describe_record` returns `None` for an expired record.
-    pub fn send_batches(
-        &mut self,
-        context: &mut Context,
-        view: &View,
-        retention_s: u32,
-        describe_record: impl Fn(&dyn Host, RecordId) -> Option<Publication>,
-    ) {
+    /// Sends new batches and repeats those that are overdue.
+    pub fn send_batches(&mut self, context: &mut Context, view: &View, get_lifetime_s: impl Fn(RoomId) -> u32) {
         for queue in self.queues.values_mut() {
             while !queue.unsent_records.is_empty() && queue.batches.len() < MAX_BATCH_COUNT {
                 self.next_batch_id += 1;
-                queue.add_batch(context.now_us, self.next_batch_id, |record_id| {
-                    describe_record(context.host, record_id)
-                });
+                queue.add_batch(context.now_us, self.next_batch_id, &get_lifetime_s);
             }
             let now_us = context.now_us;
             for batch in queue.batches.iter_mut().filter(|batch| now_us >= batch.next_transmission_us) {
                 batch.next_transmission_us = now_us + context.round_trip_us + batch.retransmit_interval_us;
                 batch.retransmit_interval_us = (2 * batch.retransmit_interval_us).min(MAX_RETRANSMIT_INTERVAL_US);
                 let (batch_id, publications) = (batch.batch_id, batch.publications.clone());
-                let message = Message::Publication(PublicationMessage::Batch { batch_id, publications, retention_s });
+                let message = Message::Publication(PublicationMessage::Batch { batch_id, publications });
                 if now_us > batch.created_us {
                     context.relay_request(view, &queue.owner, &message, true);
                 }

@@ -11,13 +11,11 @@ use framelog_protocol::{Member, MemberId, NodeId};
 use serde::{Deserialize, Serialize};
 
 use crate::NodeState;
-use crate::completeness::CompletenessMessage;
 use crate::membership::MembershipMessage;
 use crate::message::{Context, Destination, Message};
 use crate::publisher::PublicationMessage;
 use crate::round_trip::MAX_ROUND_TRIP_US;
 use crate::view::{View, hash_member_id, mix_bits};
-use crate::voters::VoterMessage;
 
 /// The longest message that fits a [`RelayMessage`].
 const MAX_RELAYED_BYTES: usize = crate::MAX_MESSAGE_BYTES - 24;
@@ -46,7 +44,7 @@ pub(crate) enum RelayMessage {
 struct Route {
     target_id: NodeId,
     relay: Destination,
-    heard_us: u64,
+    contact_time_us: u64,
     reply_deadline_us: u64,
 }
 
@@ -64,7 +62,7 @@ pub(crate) struct Routes {
 
 impl Routes {
     pub fn remove_expired(&mut self, now_us: u64) {
-        self.routes.retain(|_, route| now_us < route.heard_us + ROUTE_LIFETIME_US);
+        self.routes.retain(|_, route| now_us < route.contact_time_us + ROUTE_LIFETIME_US);
         self.recent_pairs.retain(|_, expiry_us| now_us < *expiry_us);
         self.silent_nodes.retain(|_, expiry_us| now_us < *expiry_us);
     }
@@ -75,9 +73,7 @@ fn is_request(message: &Message) -> bool {
     matches!(
         message,
         Message::Request(..)
-            | Message::Voter(VoterMessage::Request { .. })
             | Message::Publication(PublicationMessage::Batch { .. })
-            | Message::Completeness(CompletenessMessage::Request { .. })
             | Message::Membership(MembershipMessage::Records(_))
     )
 }
@@ -86,9 +82,7 @@ fn is_reply(message: &Message) -> bool {
     matches!(
         message,
         Message::Reply(..)
-            | Message::Voter(VoterMessage::Reply(..))
             | Message::Publication(PublicationMessage::Acknowledgement { .. })
-            | Message::Completeness(CompletenessMessage::Reply { .. })
             | Message::Membership(MembershipMessage::Records(_))
     )
 }
@@ -96,7 +90,11 @@ fn is_reply(message: &Message) -> bool {
 impl Context<'_> {
     fn send_through_relay(&mut self, relay: Destination, target_id: NodeId, message: &Message) {
         if let Ok(bytes) = postcard::to_slice(message, &mut [0; MAX_RELAYED_BYTES]) {
-            self.send_message(relay, Message::Relay(RelayMessage::ToRelay { target_id, bytes: bytes.to_vec() }));
+            return self
+                .send_message(relay, Message::Relay(RelayMessage::ToRelay { target_id, bytes: bytes.to_vec() }));
+        }
+        for fragment in crate::fragments::split_message(message, self.outbox.sent_total as u32) {
+            self.send_through_relay(relay, target_id, &fragment);
         }
     }
 
@@ -119,7 +117,7 @@ impl Context<'_> {
             self.send_through_relay(route.relay, target_id, message);
         }
         let is_running = view.get_entry(target_id).is_some_and(|entry| entry.state != NodeState::Down);
-        let is_proven = route.is_some_and(|route| self.now_us < route.heard_us + PROVEN_ROUTE_US);
+        let is_proven = route.is_some_and(|route| self.now_us < route.contact_time_us + PROVEN_ROUTE_US);
         if !is_overdue || !is_running || is_proven || self.round_trip_us >= MAX_ROUND_TRIP_US {
             return;
         }
@@ -143,13 +141,6 @@ impl Context<'_> {
         self.outbox.routes.trials_until_us = until_us;
     }
 
-    /// A reply that arrives directly suggests that the sender was only slow. If not, another trial finds the route again.
-    pub fn observe_direct_message(&mut self, sender: &Member, message: &Message) {
-        if matches!(message, Message::Completeness(CompletenessMessage::Reply { .. })) {
-            self.outbox.routes.routes.remove(&sender.peer_address);
-        }
-    }
-
     /// Returns the relayed message and its origin, if the local node is the target.
     pub fn handle_relay_message(
         &mut self,
@@ -171,7 +162,12 @@ impl Context<'_> {
             }
             RelayMessage::FromRelay { origin_id, bytes } => {
                 let origin = *view.get_entry(origin_id.node_id).filter(|entry| entry.member.id == origin_id)?.member;
-                let message = postcard::from_bytes(&bytes).ok().filter(|inner| is_request(inner) || is_reply(inner))?;
+                let message = match postcard::from_bytes(&bytes).ok()? {
+                    Message::Fragment(fragment) => self.outbox.incomplete_messages.add_fragment(origin_id, &fragment),
+                    message => Some(message),
+                };
+                let message = message
+                    .filter(|inner| is_request(inner) || is_reply(inner) || matches!(inner, Message::Registry(_)))?;
                 let routes = &mut self.outbox.routes.routes;
                 let reply_deadline_us = match is_request(&message) {
                     true => self.now_us + REPLY_DURATION_US,
@@ -180,7 +176,7 @@ impl Context<'_> {
                 let route = Route {
                     target_id: origin_id.node_id,
                     relay: sender.into(),
-                    heard_us: self.now_us,
+                    contact_time_us: self.now_us,
                     reply_deadline_us,
                 };
                 routes.insert(origin.peer_address, route);

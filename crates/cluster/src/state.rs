@@ -3,48 +3,40 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use framelog_archive::{Archive, ArchiveFiles};
-use framelog_protocol::{Member, NodeId, RoomId};
+use framelog_protocol::{Member, RoomId};
 use rand::rngs::StdRng;
 use rand::{Rng, RngExt, SeedableRng};
-use rustc_hash::FxHashMap;
 
 use crate::admission::is_reserve_in_use;
 use crate::archive_link::PendingReads;
-use crate::archived_result::find_archived_evidence;
-use crate::completeness::Completeness;
+use crate::audit::Audit;
 use crate::copysets::Copysets;
-use crate::directory::{Directory, StalledRooms};
+use crate::directory::Directory;
 use crate::duplicate_id::DuplicateIdGuard;
-use crate::lease::Lease;
 use crate::local_room_index::{DueWork, LocalRoomIndex};
 use crate::lost_rooms::LostRooms;
-use crate::member_file::{Annotations, MemberFile};
-use crate::membership::{Membership, MembershipMessage};
-use crate::message::{Caller, Context, Message, Reply};
+use crate::membership::Membership;
+use crate::message::{Caller, Context, Message};
+use crate::new_rooms::NewRooms;
 use crate::operation::{Operation, Outcome, QueryKind, RoomQuery, Round};
+use crate::peer_file::PeerFile;
 use crate::placement::Planner;
-use crate::publication::RECOVERY_CHECK_INTERVAL_US;
 use crate::publisher::Publisher;
-use crate::result_log::ResultLog;
-use crate::room_listing::RecentRemovals;
-use crate::service::RecentCreations;
-use crate::voters::VoterAgreement;
-use crate::{ApiResponse, ClusterConfig, NodeLoad, PlacementHost};
+use crate::registry::{ClosedRooms, RegistryTransport, Sweep};
+use crate::result_checks::ResultChecks;
+use crate::room_batches::RecentRemovals;
+use crate::{ApiError, ApiResponse, ClusterConfig, NodeLoad, PlacementHost};
 
 const MAINTENANCE_INTERVAL_US: u64 = 50_000;
+/// While the node reports slowly. Each change of the member list costs a pass over it, so this also batches those.
+const SLOW_MAINTENANCE_INTERVAL_US: u64 = 4 * MAINTENANCE_INTERVAL_US;
 /// The timer resolution while operations or publications are pending.
 const TICK_INTERVAL_US: u64 = 10_000;
-/// How many ended rooms one tick may expire.
+/// How many expired publications one tick may renew.
 const EXPIRY_BATCH_SIZE: usize = 16;
 /// The changed rooms that one `advance` handles, about 1 ms of work. A start changes all of them.
 const MAX_SYNCHRONIZED_ROOM_COUNT: usize = 512;
-/// A member file with more winners of contested keys is too large to be written at once for each further one.
-const MAX_URGENT_WINNER_COUNT: usize = 1024;
 const MAX_LOCATING_ROOM_COUNT: usize = 256;
-/// It leaves most searches to clients.
-const MAX_LOCATING_STALLED_ROOM_COUNT: usize = 32;
-/// The searches for stalled rooms that start in each `MAINTENANCE_INTERVAL_US`.
-const STALLED_ROOM_BATCH_SIZE: usize = 8;
 pub(crate) const MAX_OPERATION_COUNT: usize = 4096;
 
 pub(crate) struct State {
@@ -57,61 +49,58 @@ pub(crate) struct State {
     pub node_report: crate::NodeReport,
     pub rng: StdRng,
     pub membership: Membership,
-    pub member_file: MemberFile,
-    pub voter_agreement: VoterAgreement,
+    pub registry_transport: RegistryTransport,
+    pub peer_file: PeerFile,
     pub duplicate_id_guard: DuplicateIdGuard,
-    pub completeness: Completeness,
-    pub lease: Lease,
     pub publisher: Publisher,
     /// The fingerprint of the view for which the owner scans were started.
     scanned_fingerprint: u64,
+    pub view_changed_us: u64,
     pub copysets: Copysets,
     pub directory: Directory,
     pub local_rooms: LocalRoomIndex,
     pub archive: Archive,
-    pub result_log: ResultLog,
+    pub result_checks: ResultChecks,
+    pub audit: Audit,
+    pub server_link: crate::server_list::ServerLink,
     pub lost_rooms: LostRooms,
     pub recent_removals: RecentRemovals,
     pub pending_reads: PendingReads,
-    pub recent_creations: RecentCreations,
+    pub new_rooms: NewRooms,
+    /// The smoothed time from an order to its commit, over the creations that this node has been asked for.
+    pub commit_latency_us: u64,
+    pub sweep: Sweep,
+    pub closed_rooms: ClosedRooms,
     pub operations: BTreeMap<u64, (Round, Box<dyn Operation>)>,
     next_operation_id: u64,
-    /// The operation id of each idempotency hash's local coordinator, and the callers that wait for it.
-    pub coordination_callers: FxHashMap<u128, (u64, Vec<Caller>)>,
     pub changed_rooms: BTreeSet<RoomId>,
     /// The rooms being located for clients, and those among them whose query has not started.
     pub locating_rooms: BTreeSet<RoomId>,
     pub unstarted_locations: Vec<RoomId>,
-    /// The rest of the current pass over the directory's stalled rooms.
-    unlocated_stalled_rooms: StalledRooms,
     pub archived_room_ids: Vec<RoomId>,
     pub room_locations: VecDeque<(RoomId, crate::RoomLocation)>,
     pub api_responses: VecDeque<(u64, ApiResponse)>,
     pub created_room_total: u64,
     pub refused_room_total: u64,
-    /// Until when the node waits for a receipt of its handover; 0 if it does not.
-    pub receipt_deadline_us: u64,
-    pub next_recovery_check_us: u64,
     next_maintenance_us: u64,
     next_tick_us: u64,
 }
 
 impl State {
-    pub fn new(mut config: ClusterConfig, local: Member, random_seed: [u8; 32], now_us: u64) -> Self {
+    pub fn new(config: ClusterConfig, local: Member, random_seed: [u8; 32], now_us: u64) -> Self {
         let mut rng = StdRng::from_seed(random_seed);
         Self {
-            membership: Membership::new(local, &mut config, rng.next_u64(), now_us),
+            membership: Membership::new(local, config.thread_count, rng.next_u64(), now_us),
             // Random, so that a late reply to an earlier run matches no operation.
             next_operation_id: rng.random_range(0..1 << 48),
             publisher: Publisher::new(rng.random_range(0..1 << 48)),
+            server_link: Default::default(),
             archive: Archive::new(
                 now_us,
                 local,
                 config.get_retention_us(),
                 ArchiveFiles::from_empty_directory("/".as_ref()),
             ),
-            completeness: Completeness::new(config.get_retention_us()),
-            lease: Lease::new(local.id.node_id.server_id, now_us),
             config,
             local,
             now_us,
@@ -119,31 +108,32 @@ impl State {
             is_moving_live_rooms: false,
             node_report: crate::NodeReport::default(),
             rng,
-            member_file: MemberFile::default(),
-            voter_agreement: VoterAgreement::new(now_us, &local),
+            registry_transport: RegistryTransport::default(),
+            peer_file: PeerFile::default(),
             duplicate_id_guard: DuplicateIdGuard::new(now_us),
             scanned_fingerprint: 0,
+            view_changed_us: now_us,
             copysets: Copysets::default(),
             directory: Directory::default(),
             local_rooms: LocalRoomIndex::default(),
-            result_log: ResultLog::new(local.id.into(), now_us),
+            result_checks: ResultChecks::default(),
+            audit: Audit::default(),
             lost_rooms: LostRooms::default(),
             recent_removals: RecentRemovals::default(),
             pending_reads: PendingReads::new(),
-            recent_creations: RecentCreations::default(),
+            new_rooms: NewRooms::default(),
+            commit_latency_us: 0,
+            sweep: Sweep::default(),
+            closed_rooms: ClosedRooms::default(),
             operations: BTreeMap::new(),
-            coordination_callers: FxHashMap::default(),
             changed_rooms: BTreeSet::new(),
             locating_rooms: BTreeSet::new(),
             unstarted_locations: Vec::new(),
-            unlocated_stalled_rooms: StalledRooms::new(),
             archived_room_ids: Vec::new(),
             room_locations: VecDeque::new(),
             api_responses: VecDeque::new(),
             created_room_total: 0,
             refused_room_total: 0,
-            receipt_deadline_us: 0,
-            next_recovery_check_us: now_us + RECOVERY_CHECK_INTERVAL_US,
             next_maintenance_us: now_us,
             next_tick_us: now_us,
         }
@@ -155,12 +145,16 @@ impl State {
     }
 
     pub fn get_load(&self, host: &dyn PlacementHost) -> NodeLoad {
-        self.node_report.complete_load(NodeLoad {
-            led_cost: self.local_rooms.load.led_cost + self.recent_creations.uncommitted_cost,
+        // A machine has more work for its players' rooms when another leads them, so a busy CPU is no reason to refuse one.
+        let is_cpu_a_limit = !self.config.has_colocated_players;
+        let lacks_cpu_time = is_cpu_a_limit && self.is_overloaded;
+        let load = self.node_report.complete_load(NodeLoad {
+            led_cost: self.local_rooms.load.led_cost + self.new_rooms.get_uncommitted_cost(),
             room_capacity: self.config.room_capacity,
-            is_accepting_rooms: !self.is_draining() && !self.is_overloaded && host.can_accept_rooms(),
+            is_accepting_rooms: !self.is_draining() && !lacks_cpu_time && host.can_accept_rooms(),
             ..self.local_rooms.load
-        })
+        });
+        NodeLoad { is_cpu_reserved: is_cpu_a_limit && load.is_cpu_reserved, ..load }
     }
 
     /// The reserve is released as soon as the peers suggest a zone loss, because gossip takes seconds to confirm it.
@@ -200,37 +194,35 @@ impl State {
     }
 
     pub fn handle_message(&mut self, context: &mut Context, sender: &Member, message: Message) {
-        let winning_room_count = self.directory.count_winning_rooms();
         match message {
-            Message::Membership(message) => {
-                if let MembershipMessage::Digest { voter_version: version, .. } = message {
-                    self.voter_agreement.handle_version(context, self.membership.get_view(), sender, version);
-                }
-                self.membership.handle_message(context, sender, message)
-            }
-            Message::Voter(message) => {
-                self.voter_agreement.handle_message(context, self.membership.get_view_mut(), sender, message)
-            }
+            Message::Membership(message) => self.membership.handle_message(context, sender, message),
             Message::Copyset(_) if self.is_draining() => {}
             Message::Copyset(message) => {
                 let load = self.get_load(context.host);
                 self.copysets.handle_message(context, sender, message, load);
             }
             Message::Publication(message) => self.handle_publication_message(context, sender, message),
-            Message::Completeness(message) => self.handle_completeness_message(context, sender, message),
             Message::DuplicateId(message) => {
                 self.duplicate_id_guard.handle_message(context, self.membership.get_view(), sender, message)
             }
             Message::Archive(message) => {
                 self.archive.handle_message(context.now_us, context, self.membership.get_view(), sender, message)
             }
-            Message::Receipt(message) => self.handle_receipt_message(context, sender, message),
-            Message::Relay(message) => {
-                if let Some((origin, inner)) = context.handle_relay_message(self.membership.get_view(), sender, message)
-                {
-                    self.handle_message(context, &origin, inner);
+            Message::Fragment(fragment) => {
+                if let Some(inner) = context.outbox.incomplete_messages.add_fragment(sender.id, &fragment) {
+                    self.handle_message(context, sender, inner);
                 }
             }
+            Message::Relay(message) => {
+                match context.handle_relay_message(self.membership.get_view(), sender, message) {
+                    Some((origin, Message::Registry(inner))) => {
+                        self.registry_transport.handle_message(context, &origin, inner, false)
+                    }
+                    Some((origin, inner)) => self.handle_message(context, &origin, inner),
+                    None => {}
+                }
+            }
+            Message::Registry(message) => self.registry_transport.handle_message(context, sender, message, true),
             Message::Request(call_id, request) => {
                 tracing::trace!(sender = %sender.id.node_id, call_id.operation_id, ?request, "received a request");
                 let caller = Caller { destination: sender.into(), call_id };
@@ -242,118 +234,74 @@ impl State {
                 tracing::trace!(sender = %sender.id.node_id, call_id.operation_id, ?reply, "received a reply");
                 if let Some((round, _)) = self.operations.get_mut(&call_id.operation_id) {
                     round.handle_reply(context.now_us, sender, call_id.call_index, reply);
-                    if round.needs_poll_after_reply() {
-                        self.poll_operation(context, call_id.operation_id);
-                    }
+                    self.poll_operation(context, call_id.operation_id);
                 }
             }
-        }
-        if (winning_room_count + 1..=MAX_URGENT_WINNER_COUNT).contains(&self.directory.count_winning_rooms()) {
-            self.member_file.skip_write_delay();
-            self.advance_member_file(context);
         }
     }
 
     /// Call it after anything that can change the view.
     pub fn handle_view(&mut self) {
-        let departed_members = self.membership.take_departed_members();
-        self.completeness.add_arrivals(self.membership.take_arrived_node_ids());
-        let (view, generation) = (self.membership.get_view(), self.membership.get_generation());
-        let departures = self.membership.get_departures();
-        self.completeness.handle_view(self.now_us, view, departures, generation, &departed_members);
-        self.result_log.handle_view(self.now_us, view);
+        let view = self.membership.get_view();
         if self.scanned_fingerprint != view.fingerprint {
-            self.scanned_fingerprint = view.fingerprint;
-            self.restart_owner_scans();
+            (self.scanned_fingerprint, self.view_changed_us) = (view.fingerprint, self.now_us);
+            self.local_rooms.restart_owner_scans();
         }
     }
 
     fn advance_membership(&mut self, context: &mut Context) {
         self.duplicate_id_guard.advance(context, self.membership.get_view());
-        if self.duplicate_id_guard.is_yielding() {
+        if self.duplicate_id_guard.is_yielding() || !self.membership.affiliation.has_cluster_id() {
             return;
         }
-        self.retire_removed_threads();
         self.membership.advance(context);
         self.handle_view();
-        let released_ids = self.completeness.take_released_nodes(
-            context.now_us,
-            self.membership.get_view(),
-            self.membership.get_departures(),
-        );
-        self.membership.release_nodes(&released_ids);
-        let survivors = self.membership.poll_survivors(context.now_us);
-        let view = self.membership.get_view();
-        self.lease.advance(context.now_us, view);
-        if self.lease.is_valid(context.now_us) {
-            self.completeness.advance(context, view);
-            self.completeness.request_confirmations(context, view, &survivors);
-        }
-        let (has_lease, has_caught_up) =
-            (self.lease.is_valid(context.now_us), self.completeness.has_finished_first_round());
-        self.voter_agreement.advance(context, self.membership.get_view_mut(), has_lease, has_caught_up);
-        self.advance_member_file(context);
-    }
-
-    fn advance_member_file(&mut self, context: &mut Context) {
-        let (view, identity) = (self.membership.get_view(), self.membership.cluster_identity.get_shared());
-        let (file_queue, unconfirmed_nodes) =
-            (context.host.get_file_queue(), self.completeness.get_unconfirmed_nodes());
-        self.member_file.advance(context.now_us, file_queue, view, self.membership.get_departures(), || {
-            Annotations::new(context.now_us, view, identity, &self.directory, unconfirmed_nodes)
-        });
-    }
-
-    /// Hands over for the threads that the server no longer runs, and whose replays the local node has adopted, once the
-    /// owners know those. The server does not start if such a thread has live rooms.
-    fn retire_removed_threads(&mut self) {
-        let (view, local_id) = (self.membership.get_view(), self.local.id.node_id);
-        let is_adopted = |(node_id, _): &(NodeId, u32)| {
-            node_id.server_id == local_id.server_id
-                && node_id.thread_index >= self.config.thread_count
-                && node_id.thread_index.checked_rem(self.config.thread_count) == Some(local_id.thread_index)
-        };
-        let nodes =
-            Vec::from_iter(self.completeness.get_unconfirmed_nodes().iter_absent_nodes(view).filter(is_adopted));
-        if !nodes.is_empty() && view.is_settled && self.is_directory_handed_over() {
-            nodes.into_iter().for_each(|(node_id, generation)| self.membership.retire_node(node_id, generation));
-        }
-    }
-
-    pub fn get_next_operation_id(&self) -> u64 {
-        self.next_operation_id
+        let (view, registry) = (self.membership.get_view(), &context.outbox.registry);
+        self.peer_file.advance(context.now_us, context.host.get_file_queue(), view, registry);
     }
 
     pub fn start_operation(&mut self, context: &mut Context, operation: impl Operation + 'static) {
+        self.start_operation_in_namespace(context, operation, None);
+    }
+
+    pub fn start_operation_in_namespace(
+        &mut self,
+        context: &mut Context,
+        operation: impl Operation + 'static,
+        namespace: Option<framelog_metadata::Namespace>,
+    ) {
         let operation_id = self.next_operation_id;
         self.next_operation_id += 1;
-        self.operations.insert(operation_id, (Round::new(operation_id, context.now_us), Box::new(operation)));
+        self.operations
+            .insert(operation_id, (Round::new(operation_id, context.now_us, namespace), Box::new(operation)));
         self.next_tick_us = self.next_tick_us.min(context.now_us + TICK_INTERVAL_US);
         self.poll_operation(context, operation_id);
     }
 
-    fn poll_operation(&mut self, context: &mut Context, operation_id: u64) {
+    pub fn poll_operation(&mut self, context: &mut Context, operation_id: u64) {
         let Some((round, operation)) = self.operations.get_mut(&operation_id) else { return };
         let Some(outcome) = operation.poll(round, context, self.membership.get_view()) else { return };
         self.operations.remove(&operation_id);
         match outcome {
             Outcome::Response { request_id, response } => self.api_responses.push_back((request_id, response)),
-            Outcome::Coordinated { idempotency_hash, result } => {
-                self.refused_room_total += u64::from(result.is_err());
-                let reply = result.map_or_else(Reply::Refused, Reply::Bound);
-                for caller in self.coordination_callers.remove(&idempotency_hash).unwrap_or_default().1 {
-                    context.send_reply(caller, reply.clone());
-                }
+            Outcome::Created { request_id, response, commit_latency_us } => {
+                self.refused_room_total +=
+                    u64::from(matches!(response, ApiResponse::Error(ApiError::Unavailable { .. })));
+                self.commit_latency_us =
+                    (7 * self.commit_latency_us + commit_latency_us.unwrap_or(self.commit_latency_us)) / 8;
+                self.api_responses.push_back((request_id, response));
             }
-            Outcome::Lost { room_id, location, replay } => {
-                self.record_loss(context, room_id, replay);
+            Outcome::ResponseWithMissingRooms { request_id, response, missing_room_ids } => {
+                self.audit.add_missing_rooms(missing_room_ids);
+                self.api_responses.push_back((request_id, response));
+            }
+            Outcome::Audit(outcome) => self.handle_audit_outcome(context, outcome),
+            Outcome::Lost { room_id, location, replay, abandoned_length } => {
+                self.record_loss(context, room_id, replay, abandoned_length);
                 self.locating_rooms.remove(&room_id);
                 self.room_locations.push_back((room_id, location));
             }
-            Outcome::Located { room_id, location, has_replay, is_archived } => {
-                if has_replay {
-                    self.directory.remove_stalled_room(room_id);
-                }
+            Outcome::Located { room_id, location, is_archived } => {
                 self.archived_room_ids.extend(is_archived.then_some(room_id));
                 self.locating_rooms.remove(&room_id);
                 self.room_locations.extend(location.map(|location| (room_id, location)));
@@ -367,17 +315,9 @@ impl State {
         }
     }
 
-    /// A stalled room may have recovered and ended since. Its holders do not know which nodes have recorded it.
-    fn locate_stalled_rooms(&mut self) {
-        if self.unlocated_stalled_rooms.is_empty() && self.directory.is_sweep_due(self.now_us) {
-            self.unlocated_stalled_rooms = self.directory.list_stalled_rooms();
-        }
-        for _ in
-            0..MAX_LOCATING_STALLED_ROOM_COUNT.saturating_sub(self.locating_rooms.len()).min(STALLED_ROOM_BATCH_SIZE)
-        {
-            let Some((room_id, _)) = self.unlocated_stalled_rooms.pop() else { break };
-            self.locate_room(room_id);
-        }
+    /// Makes the next call of [`Self::advance`] run all timers.
+    pub fn schedule_maintenance(&mut self) {
+        (self.next_maintenance_us, self.next_tick_us) = (self.now_us, self.now_us);
     }
 
     pub fn get_next_deadline_us(&self) -> u64 {
@@ -393,6 +333,7 @@ impl State {
             self.synchronize_room(context, room_id);
         }
         while let Some(room_id) = self.unstarted_locations.pop() {
+            self.audit_stuck_replica(context, room_id);
             self.start_operation(context, RoomQuery::new(now_us, 0, room_id, QueryKind::Locate));
         }
         self.advance_archive(context);
@@ -400,20 +341,19 @@ impl State {
             return self.send_publications(context);
         }
         if now_us >= self.next_maintenance_us {
-            self.next_maintenance_us = now_us + MAINTENANCE_INTERVAL_US;
+            let is_slow = self.copysets.is_reporting_slowly();
+            self.next_maintenance_us =
+                now_us + if is_slow { SLOW_MAINTENANCE_INTERVAL_US } else { MAINTENANCE_INTERVAL_US };
             self.advance_membership(context);
-            self.publish_unrecovered_rooms(context.host);
-            self.request_handover_receipt(context);
             let load = self.get_load(context.host);
             self.copysets.advance(context, self.membership.get_view(), &mut self.rng, load);
-            if self.directory.is_sweep_due(now_us) && self.completeness.get_unconfirmed_nodes().may_hold_rooms(now_us) {
-                let orphaned_rooms = self.directory.list_orphaned_rooms(self.membership.get_view(), &self.local);
-                self.publish_stalled_rooms(orphaned_rooms);
-            }
-            self.locate_stalled_rooms();
+            self.closed_rooms.send_requests(context);
+            self.start_result_check(context, true);
+            self.advance_audit(context);
             self.directory.remove_expired(now_us);
-            self.recent_creations.remove_expired(now_us);
+            self.new_rooms.remove_expired(now_us);
             context.outbox.routes.remove_expired(now_us);
+            self.registry_transport.remove_expired(now_us);
         }
         for operation_id in self.operations.keys().copied().collect::<Vec<_>>() {
             self.poll_operation(context, operation_id);
@@ -423,15 +363,15 @@ impl State {
         }
         self.maintain_local_rooms(context);
         self.send_publications(context);
-        let has_backlog = self.has_unqueued_records() || self.local_rooms.get_due_work(now_us).is_some();
+        self.advance_sweep(context);
+        let has_backlog = self.sweep.is_active()
+            || self.local_rooms.has_unqueued_rooms()
+            || self.local_rooms.get_due_work(now_us).is_some();
         let is_idle = self.operations.is_empty() && self.publisher.is_idle() && !has_backlog;
         self.next_tick_us = if is_idle { self.next_maintenance_us } else { now_us + TICK_INTERVAL_US };
     }
 
     fn maintain_local_rooms(&mut self, context: &mut Context) {
-        if self.is_draining() {
-            self.publish_stalled_rooms(context.host.list_stalled_rooms());
-        }
         self.scan_owners();
         let mut expired_count = 0;
         for _ in 0..self.get_record_budget() {
@@ -439,7 +379,7 @@ impl State {
                 Some(DueWork::Publish(room_id)) => self.publish_room(room_id),
                 Some(DueWork::Expire(room_id)) if expired_count < EXPIRY_BATCH_SIZE => {
                     expired_count += 1;
-                    self.local_rooms.remove_room(room_id);
+                    self.schedule_publication(room_id);
                 }
                 _ => break,
             }
@@ -448,26 +388,24 @@ impl State {
 
     /// Brings the load, the archive and the directory up to date with a local replica.
     pub fn synchronize_room(&mut self, context: &mut Context, room_id: RoomId) {
-        self.forget_past_loss(context, room_id);
+        self.track_leaderless_room(context, room_id);
         // A replica can outlive its result, and then counts as removed.
         self.archive.set_time(context.now_us);
         let needs_publication = match context.host.get_room(room_id).filter(|_| !self.archive.has_expired(room_id)) {
-            room if self.local_rooms.has_ended(room_id) => {
-                room.is_some() && find_archived_evidence(&self.archive, &self.local, room_id).is_none()
-            }
+            _ if self.local_rooms.has_ended(room_id) => false,
             Some(room) if room.history.has_ended() => {
+                let is_leader = room.leader == Some(self.local.id);
                 self.archive_room(room_id, room);
+                if is_leader {
+                    self.report_end(context, room_id);
+                }
                 true
             }
             Some(room) => {
-                let is_new = self.local_rooms.update_live_room(room_id, &room, self.local.id);
-                if is_new
-                    && let Some(address) =
-                        self.create_planner(context.host).choose_fallback_address(room_id, &room.replicas)
-                {
-                    self.local_rooms.set_fallback_address(room_id, address);
+                if room.leader == Some(self.local.id) && !room.has_players() {
+                    self.result_checks.add_unclaimed_room(context.now_us, room_id);
                 }
-                is_new
+                self.local_rooms.update_live_room(room_id, &room, self.local.id)
             }
             None => {
                 let was_held = self.local_rooms.contains_room(room_id);
@@ -481,8 +419,7 @@ impl State {
         if needs_publication {
             self.publish_room(room_id);
         }
-        if let Some(binding) = self.local_rooms.find_binding(context.host, &self.archive, &self.local, room_id) {
-            self.recent_creations.complete_creation(context, &binding);
-        }
+        self.complete_creation(context, room_id);
+        self.report_recovered_room(context, room_id);
     }
 }

@@ -2,8 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
-use std::num::NonZeroU64;
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrayvec::ArrayVec;
@@ -12,16 +11,14 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::NodeState;
-use crate::failure_order::{ConfirmationTimes, has_three_overlapping_failures};
-use crate::voters::{Voter, Voters, is_weighted_majority};
 
-/// A node that restarts this long before others are listed as down may not have its copies from them again.
-const RESTART_MARGIN_US: u64 = 15_000_000;
+/// With more alive nodes, the control plane sends less.
+pub(crate) const LARGE_CLUSTER_NODE_COUNT: usize = 100;
 
 /// The nodes that hold one directory shard, in order of preference.
 pub(crate) type Owners = ArrayVec<Member, 3>;
 
-/// A part of the directory: the top 16 bits of a room id, which equal those of its idempotency hash.
+/// A part of the directory: the top 16 bits of a room id.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Shard(u16);
 
@@ -29,29 +26,6 @@ impl Shard {
     pub fn from_room_id(room_id: RoomId) -> Self {
         Self((room_id.0 >> 48) as u16)
     }
-
-    pub fn from_idempotency_hash(idempotency_hash: u128) -> Self {
-        Self((idempotency_hash >> 112) as u16)
-    }
-
-    pub fn get_hash_range(self) -> RangeInclusive<u128> {
-        let first_hash = u128::from(self.0) << 112;
-        first_hash..=first_hash | u128::MAX >> 16
-    }
-
-    pub fn mint_room_id(self, random_bits: u64) -> RoomId {
-        RoomId(u64::from(self.0) << 48 | random_bits >> 16)
-    }
-
-    /// Returns an id that has the shard, 16 bits of the hash of `creator_id`, and `serial`.
-    pub fn mint_tagged_room_id(self, creator_id: NodeId, serial: u32) -> RoomId {
-        self.mint_room_id(hash_node_id(creator_id) << 48 | u64::from(serial) << 16)
-    }
-}
-
-/// Returns whether `node_id` can have minted `room_id`.
-pub(crate) fn has_node_tag(room_id: RoomId, node_id: NodeId) -> bool {
-    (room_id.0 >> 32) as u16 == hash_node_id(node_id) as u16
 }
 
 /// The SplitMix64 finalizer.
@@ -86,70 +60,24 @@ pub(crate) fn get_server_address(member: &Member) -> SocketAddr {
     address
 }
 
-pub(crate) fn is_one_server(members: &[&Member]) -> bool {
-    members.iter().all(|member| member.id.node_id.server_id == members[0].id.node_id.server_id)
-}
-
-/// An `Option<u64>` in half the space, because every node keeps two for each member.
-#[derive(Clone, Copy, Debug)]
-pub(crate) struct OptionalTime(Option<NonZeroU64>);
-
-impl OptionalTime {
-    pub fn new(time_us: Option<u64>) -> Self {
-        Self(time_us.and_then(|time_us| NonZeroU64::new(!time_us)))
-    }
-
-    pub fn get(self) -> Option<u64> {
-        self.0.map(|bits| !bits.get())
-    }
-}
-
 #[derive(Debug)]
 pub(crate) struct ViewEntry {
     pub member: Arc<Member>,
     pub state: NodeState,
-    pub generation: u32,
+    /// That of its server in this run.
+    pub thread_count: u16,
     /// Down without having begun a drain, so its rooms burden the others.
     pub has_failed: bool,
-    /// Left after others had acknowledged all of its rooms and keys.
+    /// Left after others had acknowledged all of its rooms and results.
     pub has_handed_over: bool,
     /// Joined or departed so recently that the records of its shards may not have been handed over.
     pub has_changed: bool,
-    /// Running, or missing for a short time. Such nodes are the voters until the cluster has agreed on [`Voters`].
-    pub is_voter: bool,
-    /// Part of a mass failure that another run has detected.
-    pub is_in_mass_failure: bool,
-    /// May be part of a missing majority of two servers or one zone, which binds keys alone, or of a zone that shared
-    /// keys only with a lost disk.
-    pub was_majority: bool,
-    /// When this run was first seen, unless the node is known to have had no earlier one.
-    pub restarted_us: OptionalTime,
-    /// The local list had another run of the node before this one. For the local node: the cluster is older than its run.
-    pub has_earlier_run: bool,
-    /// The run before this one in the local list ended without a handover.
-    pub has_earlier_failure: bool,
-    pub down_since_us: OptionalTime,
 }
 
 impl ViewEntry {
     /// Returns whether the node is down without a handover: it has failed, or its drain was incomplete.
     pub fn is_missing(&self) -> bool {
         self.state == NodeState::Down && !self.has_handed_over
-    }
-
-    /// Returns whether the node is awaited as part of a mass failure, although it no longer counts toward a majority.
-    pub fn is_overdue(&self) -> bool {
-        self.is_missing() && self.has_changed && !self.is_voter
-    }
-
-    fn has_restarted_near(&self, failure_us: u64) -> bool {
-        self.has_earlier_run
-            && self.restarted_us.get().is_some_and(|start_us| start_us + RESTART_MARGIN_US >= failure_us)
-    }
-
-    /// Returns whether the node may be the only one that knows of a room.
-    pub fn may_have_unpublished_rooms(&self) -> bool {
-        !self.has_handed_over && (self.state != NodeState::Down || self.has_changed)
     }
 }
 
@@ -181,25 +109,13 @@ pub(crate) struct View {
     pub running_fingerprint: u64,
     /// False at first, while the member list is still growing.
     pub is_settled: bool,
-    /// Whether the running nodes are a majority of the voters.
-    pub has_majority: bool,
-    /// Enough servers have failed or restarted together to hold every replica of a room, which nobody then publishes.
-    pub has_mass_failure: bool,
-    pub voters: Voters,
-    /// `voters` has changed since the other fields were derived from it.
-    pub needs_refresh: bool,
-    /// The peers in `voters` have been derived from these entries, and from a settled view.
-    pub has_current_peers: bool,
-    pub voter_count: u32,
-    /// The nodes that may have unpublished rooms.
-    pub recent_node_count: u32,
     has_new_nodes: bool,
 }
 
 impl View {
-    pub fn new(mut entries: Vec<ViewEntry>, voters: Voters, confirmation_times: &ConfirmationTimes) -> Self {
+    pub fn new(mut entries: Vec<ViewEntry>) -> Self {
         entries.sort_unstable_by_key(|entry| entry.member.id.node_id);
-        let (mut view, mut alive_zones) = (Self { voters, ..Self::default() }, BTreeSet::new());
+        let (mut view, mut alive_zones) = (Self::default(), BTreeSet::new());
         for (entry_index, entry) in entries.iter().enumerate().filter(|(_, entry)| entry.state != NodeState::Down) {
             let candidate = Candidate::new(&entry.member, entry_index);
             let hash = mix_bits(candidate.node_hash ^ u64::from(candidate.zone_hash) << 1 ^ u64::from(is_alive(entry)));
@@ -217,138 +133,30 @@ impl View {
 
         view.alive_server_count = entries.chunk_by(is_same_server).filter(|server| server.iter().any(is_alive)).count();
         view.known_server_count = entries.chunk_by(is_same_server).count();
-        view.voter_count = entries.iter().filter(|entry| entry.is_voter).count() as u32;
-        view.recent_node_count = entries.iter().filter(|entry| entry.may_have_unpublished_rooms()).count() as u32;
         view.entries = entries;
-        view.has_majority = view.is_majority(|entry| entry.state != NodeState::Down);
-        let server_ids = view.list_missing_compact_majorities();
-        for entry in view.entries.iter_mut().filter(|entry| entry.is_missing() && entry.is_voter) {
-            entry.was_majority |= server_ids.contains(&entry.member.id.node_id.server_id);
+        for index in 0..view.entries.len() {
+            if view.entries[index].is_missing() && view.is_thread_removed(view.entries[index].member.id.node_id) {
+                (view.entries[index].has_failed, view.entries[index].has_handed_over) = (false, true);
+            }
         }
-        view.has_mass_failure = view.detect_mass_failure(confirmation_times);
         view
     }
 
-    /// Iterates over the missing nodes that may have unpublished rooms.
-    pub fn iter_awaited_failures(&self) -> impl Iterator<Item = &ViewEntry> + Clone {
-        self.entries.iter().filter(|entry| entry.is_missing() && entry.has_changed)
+    /// Returns whether the node's server runs with fewer threads. It does not start if a removed one has live rooms, and
+    /// another thread takes the results.
+    pub fn is_thread_removed(&self, node_id: NodeId) -> bool {
+        let first_entry = self.get_entry(NodeId { thread_index: 0, ..node_id });
+        first_entry.is_some_and(|entry| {
+            entry.member.id.boot_id != BootId::UNKNOWN && entry.thread_count <= node_id.thread_index
+        })
     }
 
-    pub fn is_awaiting_former_majority(&self) -> bool {
-        let entries = self.iter_awaited_failures().filter(|entry| entry.was_majority);
-        !is_one_server(&Vec::from_iter(entries.map(|entry| &*entry.member)))
-    }
-
-    pub fn has_restarted_near_failures(&self, member_id: MemberId) -> bool {
-        let first_failure_us = self.iter_awaited_failures().filter_map(|entry| entry.down_since_us.get()).min();
-        first_failure_us
-            .zip(self.get_entry(member_id.node_id))
-            .is_some_and(|(time_us, entry)| entry.has_restarted_near(time_us))
-    }
-
-    /// Two failed servers are enough beside one that has restarted, because that one may have lost its disk.
-    fn detect_mass_failure(&self, confirmation_times: &ConfirmationTimes) -> bool {
-        let failed = self.iter_awaited_failures();
-        let Some(first_failure_us) = failed.clone().filter_map(|entry| entry.down_since_us.get()).min() else {
-            return false;
-        };
-        let is_known = failed.clone().any(|entry| entry.is_in_mass_failure || entry.was_majority);
-        let has_voters = failed.clone().any(|entry| entry.is_voter);
-        let has_three_servers = has_three_overlapping_failures(&Vec::from_iter(failed.clone()), confirmation_times);
-        let failed = Vec::from_iter(failed.map(|entry| &*entry.member));
-        let server_ids = BTreeSet::from_iter(failed.iter().map(|member| member.id.node_id.server_id));
-        let has_restarted = |entry: &ViewEntry| {
-            entry.has_restarted_near(first_failure_us) && !server_ids.contains(&entry.member.id.node_id.server_id)
-        };
-        // A binding is in two zones, unless a majority has it.
-        let is_lost_zone =
-            !has_voters && failed.iter().all(|member| member.zone == failed[0].zone) && self.has_other_zone(failed[0]);
-        (has_three_servers && !is_lost_zone || is_known || self.entries.iter().any(has_restarted))
-            && !self.is_one_failure_domain(&failed)
-    }
-
-    pub fn add_to_mass_failure(&mut self, node_id: NodeId, was_majority: bool) {
-        if let Some(index) = self.find_entry_index(node_id) {
-            self.entries[index].is_in_mass_failure = true;
-            self.entries[index].was_majority |= was_majority;
-        }
-    }
-
-    /// Returns the servers of a mass failure or a missing majority that has lasted over a minute, in the order of their ids.
-    pub fn list_overdue_servers(&self) -> Vec<ServerId> {
-        let entries = if self.has_mass_failure { &self.entries[..] } else { &[] };
-        let servers = entries.chunk_by(is_same_server).filter(|server| server.iter().any(ViewEntry::is_overdue));
-        let server_ids = servers.map(|server| server[0].member.id.node_id.server_id).chain(self.iter_overdue_voters());
-        Vec::from_iter(BTreeSet::from_iter(server_ids))
-    }
-
-    /// Returns whether `members` are on one server, or in one zone that was no majority while two others are running.
-    pub fn is_one_failure_domain(&self, members: &[&Member]) -> bool {
-        let Some(first) = members.first() else { return true };
-        let running = self.entries.iter().filter(|entry| entry.state != NodeState::Down);
-        let mut other_zones = running.map(|entry| &entry.member.zone).filter(|zone| **zone != first.zone);
-        is_one_server(members)
-            || members.iter().all(|member| member.zone == first.zone)
-                && other_zones.next().is_some_and(|second_zone| other_zones.any(|zone| zone != second_zone))
-                && !self.is_awaiting_former_majority()
-    }
-
-    /// Returns whether the servers of which some run is known outnumber the voters that only a member file names.
-    pub fn has_heard_of_most_servers(&self) -> bool {
-        let is_known = |entry: &ViewEntry| entry.member.id.boot_id != BootId::UNKNOWN;
-        let servers = self.entries.chunk_by(is_same_server).filter(|server| server.iter().any(|entry| entry.is_voter));
-        2 * servers.clone().filter(|server| server.iter().any(is_known)).count() > servers.count()
-    }
-
-    /// Returns the missing servers that are or have just been a majority, if they are only two or in one zone.
-    fn list_missing_compact_majorities(&self) -> Vec<ServerId> {
-        let find_missing_member = |voter: &Voter| {
-            let entries = self.get_server_entries(voter.server_id);
-            entries.first().filter(|_| entries.iter().all(ViewEntry::is_missing)).map(|entry| &*entry.member)
-        };
-        let mut server_ids = Vec::new();
-        for voters in self.voters.iter_recent_lists().chain(&self.list_provisional_voters()) {
-            let missing = Vec::from_iter(voters.iter().filter_map(find_missing_member));
-            let is_compact = missing.len() <= 2
-                || missing.iter().all(|member| member.zone == missing[0].zone) && self.has_other_zone(missing[0]);
-            if is_compact && is_weighted_majority(voters, |voter| find_missing_member(voter).is_some()) {
-                server_ids.extend(missing.iter().map(|member| member.id.node_id.server_id));
-            }
-        }
-        server_ids
-    }
-
-    /// Returns the voters by the local list, if none have been agreed on.
-    fn list_provisional_voters(&self) -> Option<Vec<Voter>> {
-        let servers = self.entries.chunk_by(is_same_server).filter(|server| server.iter().any(|entry| entry.is_voter));
-        (!self.voters.is_agreed()).then(|| servers.map(|server| Voter::new(&server[0], None)).collect())
-    }
-
-    fn has_other_zone(&self, member: &Member) -> bool {
-        self.iter_alive().any(|other| other.zone != member.zone)
-    }
-
-    pub fn count_voting_servers(&self) -> usize {
-        self.entries.chunk_by(is_same_server).filter(|server| server.iter().any(|entry| entry.is_voter)).count()
-    }
-
-    /// Another side may be a majority too, unless [`Self::is_confirmed_majority`] holds.
-    pub fn is_majority(&self, is_included: impl Fn(&ViewEntry) -> bool) -> bool {
-        let is_server_included = |server_id| self.get_server_entries(server_id).iter().any(&is_included);
-        match self.list_provisional_voters() {
-            Some(voters) => is_weighted_majority(&voters, |voter| is_server_included(voter.server_id)),
-            None => self.voters.is_majority(is_server_included),
-        }
+    pub fn is_large(&self) -> bool {
+        self.candidates.len() > LARGE_CLUSTER_NODE_COUNT
     }
 
     pub fn get_entries(&self) -> &[ViewEntry] {
         &self.entries
-    }
-
-    /// Returns whether the run `member_id` is its node's latest, and is not down.
-    pub fn is_running(&self, member_id: MemberId) -> bool {
-        let entry = self.get_entry(member_id.node_id);
-        entry.is_some_and(|entry| entry.member.id == member_id && entry.state != NodeState::Down)
     }
 
     pub fn get_entry(&self, node_id: NodeId) -> Option<&ViewEntry> {
@@ -394,14 +202,6 @@ impl View {
             Owners::new()
         };
         owners.iter().chain(former_owners.iter().filter(|former| !owners.contains(former))).copied().collect()
-    }
-
-    /// Returns the owners that `shard` would have if `departed_members` were alive too. Each of them owns the shard in
-    /// every subset of those nodes that it is in.
-    pub fn get_owners_including(&self, shard: Shard, departed_members: &BTreeSet<Member>) -> Owners {
-        let build_candidate = |member: &Member| Some(Candidate::new(member, self.find_entry_index(member.id.node_id)?));
-        let departed = Vec::from_iter(departed_members.iter().filter_map(build_candidate));
-        self.choose_owners(shard, self.candidates.iter().chain(&departed))
     }
 
     fn get_candidate_entry(&self, candidate: &Candidate) -> &ViewEntry {

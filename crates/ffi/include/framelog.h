@@ -131,6 +131,14 @@ enum FramelogEventKind
   // In a room with snapshots: a new session holds the seat, and its game does not play yet.
   FRAMELOG_EVENT_KIND_SEAT_CATCHING_UP,
   FRAMELOG_EVENT_KIND_SEAT_CAUGHT_UP,
+  // A session from `framelog_session_connect` has left UDP or returned to it. `text` is `WebSocket` or `UDP`.
+  FRAMELOG_EVENT_KIND_TRANSPORT_CHANGED,
+  // No server has answered the join for 2 s, and `text` is the cause. The session keeps trying.
+  FRAMELOG_EVENT_KIND_UNREACHABLE,
+  // The backend has paused the match. The game gets no new frame, and must keep running its loop.
+  FRAMELOG_EVENT_KIND_PAUSED,
+  // The match continues in about 200 ms.
+  FRAMELOG_EVENT_KIND_UNPAUSED,
 };
 #ifndef __cplusplus
 #if __STDC_VERSION__ >= 202311L
@@ -282,6 +290,28 @@ typedef struct FramelogDatagram {
   struct FramelogBytes payload;
 } FramelogDatagram;
 
+// The path to one region.
+typedef struct FramelogRegionReport {
+  // 1 if any ping was answered. 0 if UDP is blocked or the server is down.
+  uint32_t is_udp_working;
+  // The median round trip, or `UINT32_MAX` without an answer.
+  uint32_t rtt_us;
+  // The share of the 20 pings that were lost in either direction.
+  uint32_t loss_percent;
+} FramelogRegionReport;
+
+// The progress of a session from a replay or a segment.
+typedef struct FramelogReplayPosition {
+  // The frame that the game's state is at after the requests.
+  uint32_t frame;
+  // The number of frames in the match, or in its segments so far.
+  uint32_t frame_count;
+  // The index of the segment to fetch, or 0 if the session has all frames.
+  uint32_t next_segment_index;
+  // 1 if the game needs another advance to reach the frame of a seek, otherwise 0.
+  uint32_t is_seeking;
+} FramelogReplayPosition;
+
 #ifdef __cplusplus
 extern "C" {
 #endif // __cplusplus
@@ -324,9 +354,32 @@ FramelogStatus framelog_session_handle_lookup_result(struct FramelogSession *ses
                                                      const char *host,
                                                      const char *addresses);
 
+// Returns for how long the server at `destination` has owed an answer to a session from `framelog_session_create`, or
+// `FRAMELOG_STATUS_EMPTY` if the session no longer uses that server. A transport that has another socket or protocol
+// should also send on that after a few hundred milliseconds.
+FramelogStatus framelog_session_get_silence(struct FramelogSession *session,
+                                            const char *destination,
+                                            uint32_t *silence_ms);
+
 // Makes a session from `framelog_session_create` send only to each server's primary address, which is that of IPv4 if
 // it has one. It is for a transport that uses the address only to choose a gateway.
 FramelogStatus framelog_session_disable_address_racing(struct FramelogSession *session);
+
+// Makes a session from `framelog_session_connect` also send each datagram from `socket`: the descriptor or handle of a
+// UDP socket that the game has bound to another network, such as cellular beside Wi-Fi. The session keeps a duplicate
+// and makes it non-blocking, so close yours. -1 removes the second path.
+FramelogStatus framelog_session_set_second_path(struct FramelogSession *session, int64_t socket);
+
+// Keeps a copy of the serialized `state` after `frame` for as long as a desync can name that frame. Call it with each
+// `framelog_session_report_checksum`. In a replay or a synctest it does nothing.
+FramelogStatus framelog_session_retain_state(struct FramelogSession *session,
+                                             uint32_t frame,
+                                             const uint8_t *state,
+                                             size_t byte_count);
+
+// Returns the file for `framelog desync diff` after `FRAMELOG_EVENT_KIND_DESYNC`, or `FRAMELOG_STATUS_EMPTY` while the
+// game has not retained the state of that frame.
+FramelogStatus framelog_session_create_desync_dump(struct FramelogSession *session, struct FramelogBytes *file);
 
 // Returns the `FRAMELOG_ABI_VERSION` of the loaded library.
 uint32_t framelog_get_abi_version(void);
@@ -336,7 +389,7 @@ const char *framelog_get_last_error(void);
 
 FramelogStatus framelog_get_default_config(struct FramelogConfig *config);
 
-// Starts joining a room over UDP, without blocking and without a thread. `config` may be null for the defaults.
+// Starts joining a room over UDP, or else WebSocket, without blocking. `config` may be null for the defaults.
 // `checkpoint` may be null to start at frame 0; otherwise the game's state must be the one saved with it.
 FramelogStatus framelog_session_connect(const char *token,
                                         const struct FramelogConfig *config,
@@ -433,8 +486,48 @@ FramelogStatus framelog_session_handle_datagram(struct FramelogSession *session,
 // Poll all of them after each advance.
 FramelogStatus framelog_session_poll_datagram(struct FramelogSession *session, struct FramelogDatagram *datagram);
 
+// Creates a session that plays all seats without a server or a socket, with the calls of a live session.
+// `frame_limit` may be 0 for four hours. `features` has names of the room API separated by commas, such as
+// `commands,outcomes`. It, `metadata` and `config` may be null. With `has_manual_clock` = 1, and always in
+// WebAssembly, `framelog_session_set_time` is the clock.
+FramelogStatus framelog_session_create_local(uint32_t seat_count,
+                                             uint32_t tick_hz,
+                                             uint32_t input_bytes,
+                                             uint32_t frame_limit,
+                                             const char *features,
+                                             const char *metadata,
+                                             const struct FramelogConfig *config,
+                                             uint32_t has_manual_clock,
+                                             struct FramelogSession **session);
+
+// Stops the clock of a local session if `is_paused` is 1, and continues it if that is 0. Keep running the loop meanwhile.
+FramelogStatus framelog_session_set_paused(struct FramelogSession *session,
+                                           uint32_t is_paused);
+
+// Returns the replay file of a local session's frames so far. The match continues.
+FramelogStatus framelog_session_export_replay(struct FramelogSession *session, struct FramelogBytes *file);
+
+// Pings `address`, the `HOST:PORT` of any server's port for players. It needs no room or token. It blocks for the name
+// lookup and for up to 0.9 s more, so call it on a thread of its own for each region.
+FramelogStatus framelog_probe_region(const char *address, struct FramelogRegionReport *report);
+
+// Verifies and opens segment 0 of a room, whose bytes are copied. The session is a replay that later segments extend.
+FramelogStatus framelog_session_open_segment(const uint8_t *file, size_t byte_count, struct FramelogSession **session);
+
+// Verifies the next segment, and adds its frames. After an error the session is unchanged.
+FramelogStatus framelog_session_append_segment(struct FramelogSession *session, const uint8_t *file, size_t byte_count);
+
+// Makes the next advances take a replay to the state at `frame`, by up to 10,000 frames each. An earlier frame needs
+// `framelog_session_enable_snapshots`. The frames on the way are not confirmed.
+FramelogStatus framelog_session_seek(struct FramelogSession *session, uint32_t frame);
+
+// Returns the progress of a session from a replay or a segment.
+FramelogStatus framelog_session_get_replay_position(struct FramelogSession *session,
+                                                    struct FramelogReplayPosition *position);
+
 // Declares that the game performs the requests to serialize a state and to restore a snapshot, which only a room with
-// the `snapshots` feature causes. Call it before the first advance.
+// the `snapshots` feature causes. A replay then keeps keyframes for `framelog_session_seek`. Call it before the first
+// advance.
 FramelogStatus framelog_session_enable_snapshots(struct FramelogSession *session);
 
 // Answers a request to serialize the state at `frame`, with at most 512 KiB.

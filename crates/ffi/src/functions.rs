@@ -30,7 +30,7 @@ pub unsafe extern "C" fn framelog_get_default_config(config: *mut FramelogConfig
     guard_call(|| unsafe { write_output("config", config, || Ok(Some(SessionConfig::default().into()))) })
 }
 
-unsafe fn write_session(
+pub(crate) unsafe fn write_session(
     session: *mut *mut FramelogSession,
     create_core: impl FnOnce() -> Result<Core>,
 ) -> FramelogStatus {
@@ -53,7 +53,7 @@ unsafe fn read_join_arguments<'a>(
     Ok((token, config, checkpoint.map_err(|error| Error::from_argument(format_args!("`checkpoint`: {error}")))?))
 }
 
-/// Starts joining a room over UDP, without blocking and without a thread. `config` may be null for the defaults.
+/// Starts joining a room over UDP, or else WebSocket, without blocking. `config` may be null for the defaults.
 /// `checkpoint` may be null to start at frame 0; otherwise the game's state must be the one saved with it.
 #[cfg(feature = "udp")]
 #[unsafe(no_mangle)]

@@ -15,10 +15,19 @@ mod addresses;
 #[allow(unsafe_code)]
 mod boundary;
 #[allow(unsafe_code)]
+mod desync;
+#[allow(unsafe_code)]
 mod functions;
+#[allow(unsafe_code)]
+mod local;
 #[cfg(target_arch = "wasm32")]
 #[allow(unsafe_code)]
 mod memory;
+#[cfg(feature = "udp")]
+#[allow(unsafe_code)]
+mod region_probe;
+#[allow(unsafe_code)]
+mod replay;
 mod session;
 #[allow(unsafe_code)]
 mod simulation;
@@ -26,7 +35,12 @@ mod types;
 
 pub use actions::*;
 pub use addresses::*;
+pub use desync::*;
 pub use functions::*;
+pub use local::*;
+#[cfg(feature = "udp")]
+pub use region_probe::*;
+pub use replay::*;
 pub use session::FramelogSession;
 pub use simulation::*;
 pub use types::*;

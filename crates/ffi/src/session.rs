@@ -81,7 +81,7 @@ pub(crate) enum Core {
 }
 
 impl Core {
-    fn find_live_session(&mut self) -> Option<&mut Session> {
+    pub fn find_live_session(&mut self) -> Option<&mut Session> {
         match self {
             #[cfg(feature = "udp")]
             Self::Udp(session) => Some(session),
@@ -94,10 +94,25 @@ impl Core {
         self.find_live_session().ok_or_else(|| build_unsupported_error("a live session"))
     }
 
+    pub fn get_replay_session(&mut self) -> Result<&mut ReplaySession> {
+        match self {
+            Self::Replay(session) => Ok(session),
+            _ => Err(build_unsupported_error("a session from a replay or a segment")),
+        }
+    }
+
     pub fn get_manual_session(&mut self) -> Result<&mut ManualSession> {
         match self {
             Self::Manual(manual) => Ok(manual),
             _ => Err(build_unsupported_error("a session from framelog_session_create")),
+        }
+    }
+
+    #[cfg(feature = "udp")]
+    pub fn get_udp_session(&mut self) -> Result<&mut UdpSession> {
+        match self {
+            Self::Udp(session) => Ok(session),
+            _ => Err(build_unsupported_error("a session from framelog_session_connect")),
         }
     }
 
@@ -218,6 +233,8 @@ pub struct FramelogSession {
     inputs: Vec<u8>,
     event_text: CString,
     checkpoint: Vec<u8>,
+    pub(crate) replay: Vec<u8>,
+    pub(crate) desync_dump: Option<Vec<u8>>,
     /// The seat and the payload of each command of the request last polled.
     pub(crate) commands: Vec<(Option<usize>, Box<[u8]>)>,
     /// The state and the predicted seats of that request.
@@ -233,6 +250,8 @@ impl FramelogSession {
             inputs: Vec::new(),
             event_text: CString::default(),
             checkpoint: Vec::new(),
+            replay: Vec::new(),
+            desync_dump: None,
             commands: Vec::new(),
             snapshot: None,
             predicted_seats: SeatSet::EMPTY,
@@ -288,6 +307,8 @@ impl FramelogSession {
             Event::Started => build_event(FramelogEventKind::Started),
             Event::Interrupted => build_event(FramelogEventKind::Interrupted),
             Event::Resumed => build_event(FramelogEventKind::Resumed),
+            Event::Paused => build_event(FramelogEventKind::Paused),
+            Event::Unpaused => build_event(FramelogEventKind::Unpaused),
             Event::Ended { frame_count } => {
                 FramelogEvent { frame: frame_count, ..build_event(FramelogEventKind::Ended) }
             }
@@ -310,6 +331,14 @@ impl FramelogSession {
             Event::LeaderChanged { address } => {
                 self.event_text = convert_to_c_string(address);
                 FramelogEvent { text: self.event_text.as_ptr(), ..build_event(FramelogEventKind::LeaderChanged) }
+            }
+            Event::TransportChanged { transport } => {
+                self.event_text = convert_to_c_string(transport);
+                FramelogEvent { text: self.event_text.as_ptr(), ..build_event(FramelogEventKind::TransportChanged) }
+            }
+            Event::Unreachable { cause } => {
+                self.event_text = convert_to_c_string(cause);
+                FramelogEvent { text: self.event_text.as_ptr(), ..build_event(FramelogEventKind::Unreachable) }
             }
             Event::Failed(error) => {
                 self.event_text = convert_to_c_string(error);

@@ -1,18 +1,21 @@
 //! The exported functions for snapshots, predictions, sparse saving and the catch-up budget. Each `unsafe` block here
 //! passes the caller's pointers on under the crate's contract.
 
-use framelog_client::RequestSource;
-
 use crate::boundary::{Error, guard_session_call, read_bytes, write_output};
+use crate::session::Core;
 use crate::{FramelogBytes, FramelogSession, FramelogStatus};
 
 /// Declares that the game performs the requests to serialize a state and to restore a snapshot, which only a room with
-/// the `snapshots` feature causes. Call it before the first advance.
+/// the `snapshots` feature causes. A replay then keeps keyframes for `framelog_session_seek`. Call it before the first
+/// advance.
 #[unsafe(no_mangle)]
 pub unsafe extern "C" fn framelog_session_enable_snapshots(session: *mut FramelogSession) -> FramelogStatus {
     unsafe {
         guard_session_call(session, |session| {
-            session.core.get_live_session()?.enable_snapshots();
+            match &mut session.core {
+                Core::Replay(replay) => replay.enable_snapshots(),
+                core => core.get_live_session()?.enable_snapshots(),
+            }
             Ok(FramelogStatus::Ok)
         })
     }
@@ -28,7 +31,7 @@ pub unsafe extern "C" fn framelog_session_supply_snapshot(
 ) -> FramelogStatus {
     unsafe {
         guard_session_call(session, |session| {
-            session.core.get_live_session()?.supply_snapshot(frame, read_bytes("state", state, byte_count)?)?;
+            session.core.get_request_source().supply_snapshot(frame, read_bytes("state", state, byte_count)?)?;
             Ok(FramelogStatus::Ok)
         })
     }

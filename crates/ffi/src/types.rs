@@ -128,6 +128,20 @@ pub struct FramelogStats {
     pub next_tick_delay_us: u32,
 }
 
+/// The progress of a session from a replay or a segment.
+#[repr(C)]
+#[derive(Clone, Copy, Debug, Default)]
+pub struct FramelogReplayPosition {
+    /// The frame that the game's state is at after the requests.
+    pub frame: u32,
+    /// The number of frames in the match, or in its segments so far.
+    pub frame_count: u32,
+    /// The index of the segment to fetch, or 0 if the session has all frames.
+    pub next_segment_index: u32,
+    /// 1 if the game needs another advance to reach the frame of a seek, otherwise 0.
+    pub is_seeking: u32,
+}
+
 /// What one advance did.
 #[repr(C)]
 #[derive(Clone, Copy, Debug, Default)]
@@ -224,6 +238,14 @@ pub enum FramelogEventKind {
     /// In a room with snapshots: a new session holds the seat, and its game does not play yet.
     SeatCatchingUp,
     SeatCaughtUp,
+    /// A session from `framelog_session_connect` has left UDP or returned to it. `text` is `WebSocket` or `UDP`.
+    TransportChanged,
+    /// No server has answered the join for 2 s, and `text` is the cause. The session keeps trying.
+    Unreachable,
+    /// The backend has paused the match. The game gets no new frame, and must keep running its loop.
+    Paused,
+    /// The match continues in about 200 ms.
+    Unpaused,
 }
 
 #[repr(u32)]

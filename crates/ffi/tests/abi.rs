@@ -33,6 +33,7 @@ fn create_token() -> CString {
         client_key: ClientKey([0; 32]),
         addresses: AddressList::from_iter([std::net::SocketAddr::from(([127, 0, 0, 1], 7700))]),
         bootstrap_name: None,
+        gateway_ports: None,
     };
     CString::new(token.to_string()).unwrap()
 }
@@ -130,4 +131,55 @@ fn run_sync_test(is_deterministic: bool) -> FramelogStatus {
 fn sync_test_finds_a_game_that_does_not_restore_its_state() {
     assert_eq!(run_sync_test(true), FramelogStatus::Ok);
     assert_error(run_sync_test(false), FramelogStatus::SyncTestFailed, "checksum");
+}
+
+#[test]
+fn second_path_sends_from_a_duplicate_of_the_socket() {
+    use std::net::UdpSocket;
+    use std::os::fd::AsRawFd;
+
+    let [server, socket] = [(); 2].map(|()| UdpSocket::bind("127.0.0.1:0").unwrap());
+    let token: Token = create_token().to_str().unwrap().parse().unwrap();
+    let token = Token { addresses: AddressList::from_iter([server.local_addr().unwrap()]), ..token };
+    let (token, second_address) = (CString::new(token.to_string()).unwrap(), socket.local_addr().unwrap());
+    let (file, invalid) = (std::fs::File::open("Cargo.toml").unwrap(), FramelogStatus::InvalidArgument);
+    server.set_read_timeout(Some(std::time::Duration::from_millis(20))).unwrap();
+    unsafe {
+        let session = poll_value(|output| framelog_session_connect(token.as_ptr(), null(), null(), 0, output)).unwrap();
+        for handle in [-2, i64::MAX, file.as_raw_fd().into()] {
+            assert_error(framelog_session_set_second_path(session, handle), invalid, "is no UDP socket");
+        }
+        assert_eq!(framelog_session_set_second_path(session, socket.as_raw_fd().into()), FramelogStatus::Ok);
+        drop(socket);
+        let has_copy = (0..500).any(|_| {
+            framelog_session_advance(session, null_mut());
+            server.recv_from(&mut [0; HELLO_BYTES]).is_ok_and(|(_, source)| source == second_address)
+        });
+        assert!(has_copy, "no datagram came from {second_address}");
+        assert_eq!(framelog_session_set_second_path(session, -1), FramelogStatus::Ok);
+        UdpSocket::bind(second_address).unwrap();
+        framelog_session_destroy(session);
+    }
+}
+
+#[test]
+fn local_session_runs_on_its_own_clock_without_a_socket() {
+    unsafe {
+        let create = |output| framelog_session_create_local(2, 120, 1, 12, null(), null(), null(), 0, output);
+        let (session, mut step_count) = (poll_value(create).unwrap(), 0);
+        while poll_value(|stats| framelog_session_get_stats(session, stats)).unwrap().is_closed == 0 {
+            framelog_session_wait_for_tick(session);
+            framelog_session_advance(session, null_mut());
+            while let Some(request) = poll_value(|request| framelog_session_poll_request(session, request)) {
+                step_count += u32::from(request.kind == FramelogRequestKind::AdvanceFrame);
+            }
+        }
+        assert_eq!(step_count, 12);
+        let file = poll_value(|file| framelog_session_export_replay(session, file)).unwrap();
+        let replay = poll_value(|output| framelog_session_open_replay(file.bytes, file.byte_count, output)).unwrap();
+        assert_error(framelog_session_set_paused(replay, 1), FramelogStatus::Unsupported, "a live session");
+        let status = framelog_session_create_local(2, 0, 1, 0, null(), null(), null(), 0, &mut null_mut());
+        assert_error(status, FramelogStatus::InvalidArgument, "tick_hz");
+        [session, replay].into_iter().for_each(|session| framelog_session_destroy(session));
+    }
 }

@@ -49,7 +49,7 @@ impl File for PreallocatedFile {
     }
 
     /// The last block is written again with the same leading bytes, so they survive a torn write that leaves each
-    /// sector old or new. See journal/rewritten-wal-block.md.
+    /// sector old or new. See journal/storage/rewritten-wal-block.md.
     fn write_at(&mut self, offset: u64, bytes: &[u8]) -> io::Result<()> {
         if offset != self.length as u64 {
             return Err(io::Error::new(io::ErrorKind::Unsupported, "a log file can only be appended to"));

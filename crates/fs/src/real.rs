@@ -1,6 +1,6 @@
 //! The operating system's file system.
 
-use std::os::unix::fs::{FileExt, MetadataExt};
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::{fs, io};
 
@@ -52,12 +52,27 @@ impl FileSystem for RealFileSystem {
         let status = rustix::fs::statvfs(path)?;
         let [available_bytes, total_bytes] =
             [status.f_bavail, status.f_blocks].map(|block_count| block_count.saturating_mul(status.f_frsize));
-        Ok(DiskSpace { available_bytes, total_bytes }.limit_by_inodes(status.f_favail, status.f_files))
+        Ok(DiskSpace::from_reported(available_bytes, total_bytes).limit_by_inodes(status.f_favail, status.f_files))
     }
 }
 
 #[derive(Debug)]
 pub(crate) struct RealFile(fs::File);
+
+impl RealFile {
+    /// Asks for no timestamp. Since Linux 6.13, the next write after such a query always changes the modification time, and
+    /// on ext4 without a journal each sync then writes the inode too. See journal/performance/less-waiting.md.
+    #[cfg(target_os = "linux")]
+    fn get_link_count(&self) -> io::Result<u64> {
+        use rustix::fs::{AtFlags, StatxFlags, statx};
+        Ok(statx(&self.0, c"", AtFlags::EMPTY_PATH, StatxFlags::NLINK)?.stx_nlink.into())
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn get_link_count(&self) -> io::Result<u64> {
+        Ok(std::os::unix::fs::MetadataExt::nlink(&self.0.metadata()?))
+    }
+}
 
 impl File for RealFile {
     fn get_length(&self) -> io::Result<u64> {
@@ -82,7 +97,7 @@ impl File for RealFile {
     fn sync(&mut self) -> io::Result<()> {
         self.0.sync_data()?;
         // The kernel synchronizes a deleted file without an error, but no later process can read it.
-        match self.0.metadata()?.nlink() {
+        match self.get_link_count()? {
             0 => Err(io::Error::new(io::ErrorKind::NotFound, "the file has been deleted")),
             _ => Ok(()),
         }

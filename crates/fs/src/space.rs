@@ -7,6 +7,7 @@ use std::sync::Arc;
 use crate::{File, FileSystem, get_parent_directory};
 
 const MAX_RESERVED_BYTES: u64 = 512 << 20;
+const UNLIMITED_BYTES: u64 = 1 << 60;
 
 /// The size of a file system.
 ///
@@ -20,6 +21,14 @@ pub struct DiskSpace {
 }
 
 impl DiskSpace {
+    /// A file system without a size, such as `ramfs` and some FUSE ones, reports 0 for both values.
+    pub(crate) fn from_reported(available_bytes: u64, total_bytes: u64) -> Self {
+        match total_bytes {
+            0 => Self { available_bytes: UNLIMITED_BYTES, total_bytes: UNLIMITED_BYTES },
+            _ => Self { available_bytes, total_bytes },
+        }
+    }
+
     /// Limits the free share of the bytes to that of the inodes. A file system without a limit has an `inode_count` of 0.
     pub(crate) fn limit_by_inodes(self, free_inode_count: u64, inode_count: u64) -> Self {
         let max_bytes = (u128::from(self.total_bytes) * u128::from(free_inode_count)).checked_div(inode_count.into());

@@ -1,7 +1,7 @@
 //! Plays one session for each token on standard input, to measure what browser players cost a server.
 //!
-//! Usage: `browser_load udp|websocket|webtransport GATEWAY_PORT DURATION_S < tokens`. Each server's gateway must be on
-//! the server's IP address, without certificate files. `udp` is the control: the same players without the gateway.
+//! Usage: `browser_load udp|websocket|webtransport DURATION_S < tokens`. Each server's gateway must be on the server's
+//! IP address, without certificate files. `udp` is the control: the same players without the gateway.
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use framelog_client::{MissedReason, Request, RequestSource, SeatInput, Session, SessionConfig};
-use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
+use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES, Token};
 use futures_util::{SinkExt, StreamExt, future::try_join_all};
 use tokio::net::{TcpStream, UdpSocket};
 use tokio::sync::mpsc::{UnboundedReceiver, UnboundedSender, unbounded_channel};
@@ -25,8 +25,8 @@ const WARMUP_US: u64 = 3_000_000;
 #[derive(Clone, Copy)]
 enum Protocol {
     Udp,
-    WebSocket(u16),
-    WebTransport(u16),
+    WebSocket,
+    WebTransport,
 }
 
 #[derive(Default)]
@@ -40,10 +40,11 @@ struct Samples {
 async fn run_connection(
     protocol: Protocol,
     server: SocketAddr,
+    gateway_port: Option<u16>,
     mut upstream: UnboundedReceiver<Vec<u8>>,
     downstream: UnboundedSender<(SocketAddr, Vec<u8>)>,
 ) -> Result<()> {
-    let (Protocol::WebSocket(gateway_port) | Protocol::WebTransport(gateway_port)) = protocol else {
+    if let Protocol::Udp = protocol {
         let (socket, mut buffer) = (UdpSocket::bind((server.ip(), 0)).await?, [0; MAX_DATAGRAM_BYTES]);
         loop {
             tokio::select! {
@@ -51,14 +52,14 @@ async fn run_connection(
                 byte_count = socket.recv(&mut buffer) => downstream.send((server, buffer[..byte_count?].to_vec()))?,
             }
         }
-    };
-    let gateway = SocketAddr::new(server.ip(), gateway_port);
+    }
+    let gateway = SocketAddr::new(server.ip(), gateway_port.context("the token names no gateway")?);
     let location = format!("{gateway}/v1/datagrams/{}", server.port());
     let stream = TcpStream::connect(gateway).await?;
     stream.set_nodelay(true)?;
     let (mut socket, _) = client_async(format!("ws://{location}"), stream).await?;
     let certificate_hash = socket.next().await.context("the gateway closed")??.into_text()?;
-    if let Protocol::WebSocket(_) = protocol {
+    if let Protocol::WebSocket = protocol {
         loop {
             tokio::select! {
                 datagram = upstream.recv() => socket.send(Message::binary(datagram.context("the session ended")?)).await?,
@@ -83,6 +84,7 @@ async fn play_session(token: String, protocol: Protocol, duration: Duration) -> 
     let (start, mut samples) = (Instant::now(), Samples::default());
     let get_now_us = || start.elapsed().as_micros() as u64;
     let mut session = Session::new(&token, SessionConfig::default(), rand::random(), 0)?;
+    let gateway_ports = token.parse::<Token>()?.gateway_ports;
     let (downstream, mut received) = unbounded_channel::<(SocketAddr, Vec<u8>)>();
     let (mut connections, mut queue) = (HashMap::new(), DatagramQueue::default());
     let (seats, input_bytes) = (session.get_local_seats(), session.get_settings().input_bytes);
@@ -113,7 +115,8 @@ async fn play_session(token: String, protocol: Protocol, duration: Duration) -> 
         for (server, datagram) in queue.iter() {
             if connections.get(&server).is_none_or(UnboundedSender::is_closed) {
                 let (sender, upstream) = unbounded_channel();
-                tokio::spawn(run_connection(protocol, server, upstream, downstream.clone()));
+                let gateway_port = gateway_ports.and_then(|ports| ports.find_port(server.port()));
+                tokio::spawn(run_connection(protocol, server, gateway_port, upstream, downstream.clone()));
                 connections.insert(server, sender);
             }
             _ = connections[&server].send(datagram.to_vec());
@@ -126,14 +129,13 @@ async fn play_session(token: String, protocol: Protocol, duration: Duration) -> 
 #[tokio::main]
 async fn main() -> Result<()> {
     let arguments: Vec<String> = std::env::args().skip(1).collect();
-    let [protocol, gateway_port, duration_s] = arguments.as_slice() else {
-        bail!("usage: browser_load udp|websocket|webtransport GATEWAY_PORT DURATION_S < tokens");
+    let [protocol, duration_s] = arguments.as_slice() else {
+        bail!("usage: browser_load udp|websocket|webtransport DURATION_S < tokens");
     };
-    let gateway_port = gateway_port.parse().context("invalid GATEWAY_PORT")?;
     let protocol = match protocol.as_str() {
         "udp" => Protocol::Udp,
-        "websocket" => Protocol::WebSocket(gateway_port),
-        "webtransport" => Protocol::WebTransport(gateway_port),
+        "websocket" => Protocol::WebSocket,
+        "webtransport" => Protocol::WebTransport,
         _ => bail!("the protocol must be udp, websocket or webtransport, but is {protocol:?}"),
     };
     let duration = Duration::from_secs(duration_s.parse().context("invalid DURATION_S")?);

@@ -24,36 +24,27 @@ pub fn get_certificate_expiry_unix_s() -> i64 {
     CERTIFICATE_EXPIRY_UNIX_S.load(Ordering::Relaxed)
 }
 
-pub(crate) struct Credentials {
-    pub tls_config: ServerConfig,
-    /// `None` if WebSocket connections are unencrypted.
-    pub web_socket_acceptor: Option<TlsAcceptor>,
-    /// The SHA-256 hash of a self-signed certificate in hexadecimal, or empty.
-    pub certificate_hash: String,
+/// A certificate chain and its private key, for the gateway or the HTTP API.
+pub struct LoadedCertificate {
+    pub tls_config: Arc<ServerConfig>,
+    pub expiry_unix_s: i64,
 }
 
-impl Credentials {
-    pub async fn load(files: Option<&CertificateFiles>) -> Result<Self> {
-        let Some(CertificateFiles { certificate_path, private_key_path }) = files else {
-            return Self::create_self_signed();
-        };
-        let read_pem = async |path| {
-            let text = tokio::fs::read_to_string(path).await?;
-            anyhow::Ok(text.trim_start_matches('\u{feff}').to_owned())
-        };
-        let read_chain = async {
-            let pem = read_pem(certificate_path).await?;
+impl LoadedCertificate {
+    /// It blocks.
+    pub fn read(CertificateFiles { certificate_path, private_key_path }: &CertificateFiles) -> Result<Self> {
+        let read_pem = |path| anyhow::Ok(std::fs::read_to_string(path)?.trim_start_matches('\u{feff}').to_owned());
+        let read_chain = || {
+            let pem = read_pem(certificate_path)?;
             let chain = CertificateDer::pem_slice_iter(pem.as_bytes()).collect::<Result<Vec<_>, _>>()?;
             ensure!(!chain.is_empty(), "the file has no PEM certificate");
             Ok(chain)
         };
-        let read_key =
-            async { anyhow::Ok(PrivateKeyDer::from_pem_slice(read_pem(private_key_path).await?.as_bytes())?) };
-        let chain = read_chain
-            .await
-            .with_context(|| format!("cannot read certificates from {}", certificate_path.display()))?;
+        let read_key = || anyhow::Ok(PrivateKeyDer::from_pem_slice(read_pem(private_key_path)?.as_bytes())?);
+        let chain =
+            read_chain().with_context(|| format!("cannot read certificates from {}", certificate_path.display()))?;
         let key =
-            read_key.await.with_context(|| format!("cannot read a private key from {}", private_key_path.display()))?;
+            read_key().with_context(|| format!("cannot read a private key from {}", private_key_path.display()))?;
         let (_, certificate) = x509_parser::parse_x509_certificate(&chain[0])
             .with_context(|| format!("cannot parse the first certificate in {}", certificate_path.display()))?;
         let validity = certificate.validity().clone();
@@ -66,12 +57,28 @@ impl Credentials {
                 path = %certificate_path.display(),
                 not_before = %validity.not_before,
                 not_after = %validity.not_after,
-                "browsers cannot connect, because the gateway's certificate has expired or is not valid yet"
+                "nobody can connect with TLS, because the certificate has expired or is not valid yet"
             );
         }
-        CERTIFICATE_EXPIRY_UNIX_S.store(validity.not_after.timestamp(), Ordering::Relaxed);
-        let web_socket_acceptor = Some(Arc::new(tls_config.clone()).into());
-        Ok(Self { tls_config, web_socket_acceptor, certificate_hash: String::new() })
+        Ok(Self { tls_config: Arc::new(tls_config), expiry_unix_s: validity.not_after.timestamp() })
+    }
+}
+
+pub(crate) struct Credentials {
+    pub tls_config: ServerConfig,
+    pub web_socket_acceptor: TlsAcceptor,
+    /// The SHA-256 hash of a self-signed certificate in hexadecimal, or empty.
+    pub certificate_hash: String,
+}
+
+impl Credentials {
+    pub async fn load(files: Option<&CertificateFiles>) -> Result<Self> {
+        let Some(files) = files.cloned() else { return Self::create_self_signed() };
+        let LoadedCertificate { tls_config, expiry_unix_s } =
+            tokio::task::spawn_blocking(move || LoadedCertificate::read(&files)).await??;
+        CERTIFICATE_EXPIRY_UNIX_S.store(expiry_unix_s, Ordering::Relaxed);
+        let web_socket_acceptor = tls_config.clone().into();
+        Ok(Self { tls_config: Arc::unwrap_or_clone(tls_config), web_socket_acceptor, certificate_hash: String::new() })
     }
 
     fn create_self_signed() -> Result<Self> {
@@ -83,9 +90,10 @@ impl Credentials {
             .build()?;
         let certificate = &identity.certificate_chain().as_slice()[0];
         let key = PrivateKeyDer::Pkcs8(identity.private_key().secret_der().to_vec().into());
+        let tls_config = build_tls_config(vec![certificate.der().to_vec().into()], key)?;
         Ok(Self {
-            tls_config: build_tls_config(vec![certificate.der().to_vec().into()], key)?,
-            web_socket_acceptor: None,
+            web_socket_acceptor: Arc::new(tls_config.clone()).into(),
+            tls_config,
             certificate_hash: hex::encode(certificate.hash().as_ref()),
         })
     }

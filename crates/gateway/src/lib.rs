@@ -1,4 +1,4 @@
-//! The browser gateway of one server.
+//! The gateway of one server, for browsers and for native clients without UDP.
 //!
 //! A browser opens one connection per replica, at the path `/v1/datagrams/PORT`, where `PORT` is one of this server's
 //! advertised client ports. Each WebTransport datagram, unidirectional stream or binary WebSocket message is one
@@ -21,15 +21,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use framelog_net::{bind_tcp_listener, bind_udp_socket};
+use framelog_protocol::GatewayPorts;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
-use tokio::sync::Semaphore;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
 use wtransport::quinn::{Endpoint, TokioRuntime};
 
 use crate::certificate::Credentials;
-pub use crate::certificate::get_certificate_expiry_unix_s;
+pub use crate::certificate::{LoadedCertificate, get_certificate_expiry_unix_s};
 pub use crate::stateless_reset::StatelessResetKey;
 
 /// How long a browser may take from its first packet to the server's answer to a hello, which only a token gets.
@@ -53,7 +54,9 @@ pub struct CertificateFiles {
 pub struct GatewayConfig {
     /// The address of both the TCP socket for WebSocket and the UDP socket for WebTransport.
     pub listen_address: SocketAddr,
-    /// Without them, WebSocket is unencrypted and WebTransport uses a self-signed certificate.
+    /// What this server's tokens tell native clients.
+    pub advertised_ports: GatewayPorts,
+    /// Without them, TLS has a self-signed certificate and is optional for WebSocket.
     pub certificate_files: Option<CertificateFiles>,
     /// Pairs of an advertised client port and the local address that it stands for.
     pub routes: Vec<(u16, SocketAddr)>,
@@ -91,6 +94,7 @@ pub struct Gateway {
 struct Listeners {
     endpoint: Endpoint,
     web_socket_task: AbortHandle,
+    reload_request: Arc<Notify>,
 }
 
 impl Gateway {
@@ -109,6 +113,11 @@ impl Gateway {
         Ok(gateway)
     }
 
+    /// Makes the gateway read its certificate files now, if it has any.
+    pub fn request_certificate_reload(&self) {
+        self.listeners.iter().for_each(|listeners| listeners.reload_request.notify_one());
+    }
+
     pub fn get_local_address(&self) -> SocketAddr {
         self.local_address
     }
@@ -117,7 +126,7 @@ impl Gateway {
 impl Drop for Gateway {
     fn drop(&mut self) {
         let Some(runtime) = self.runtime.take() else { return };
-        if let Some(Listeners { endpoint, web_socket_task }) = self.listeners.take() {
+        if let Some(Listeners { endpoint, web_socket_task, .. }) = self.listeners.take() {
             web_socket_task.abort();
             let (sender, receiver) = mpsc::channel();
             runtime.spawn(async move {
@@ -165,11 +174,16 @@ async fn start_listeners(config: GatewayConfig) -> Result<Listeners> {
         connection_permits: Arc::new(Semaphore::new(max_connection_count)),
     });
     let web_socket_task = tokio::spawn(web_socket::accept_connections(listener, state.clone())).abort_handle();
-    let listeners = Listeners { endpoint: endpoint.clone(), web_socket_task };
+    let reload_request = Arc::new(Notify::new());
+    let listeners = Listeners { endpoint: endpoint.clone(), web_socket_task, reload_request: reload_request.clone() };
     tokio::spawn(web_transport::accept_connections(endpoint.clone(), state.clone()));
     tokio::spawn(async move {
         loop {
-            tokio::time::sleep(CERTIFICATE_RELOAD_INTERVAL).await;
+            let is_requested =
+                tokio::time::timeout(CERTIFICATE_RELOAD_INTERVAL, reload_request.notified()).await.is_ok();
+            if is_requested && state.config.certificate_files.is_none() {
+                continue;
+            }
             if let Err(error) = reload_credentials(&endpoint, &state).await {
                 tracing::warn!("the gateway keeps its previous certificate: {error:#}");
             }

@@ -77,7 +77,12 @@ impl Relay {
             };
             match timeout_at(deadline, forward_datagram).await.context("the connection is idle")?? {
                 // Anyone can provoke these.
-                Some(PacketKind::VersionMismatch | PacketKind::UnknownConnection | PacketKind::UnknownSecret) => {}
+                Some(
+                    PacketKind::VersionMismatch
+                    | PacketKind::UnknownConnection
+                    | PacketKind::UnknownSecret
+                    | PacketKind::Pong,
+                ) => {}
                 // A token of a match that ended long ago still gets refusals.
                 Some(PacketKind::HelloReply) if has_shown_token => {}
                 _ => (deadline, has_shown_token) = (Instant::now() + IDLE_TIMEOUT, true),

@@ -1,4 +1,4 @@
-//! The scheduling policy of the gateway's threads. See journal/browser-gateway.md.
+//! The scheduling policy of the gateway's threads. See journal/browsers/browser-gateway.md.
 #![allow(unsafe_code)]
 
 /// Moves the calling thread to `SCHED_IDLE`, so that a server thread that wakes preempts it at once. A thread that only

@@ -21,6 +21,7 @@ use crate::relay::{DatagramSink, Relay};
 use crate::{HANDSHAKE_TIMEOUT, SharedState};
 
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+const TLS_HANDSHAKE_BYTE: u8 = 22;
 const READ_BUFFER_BYTES: usize = 4096;
 const MAX_WRITE_BUFFER_BYTES: usize = 16 * 1024;
 /// The buffer with which the first byte is inspected. Larger reads bypass it.
@@ -46,12 +47,16 @@ pub(crate) async fn accept_connections(listener: TcpListener, state: Arc<SharedS
 async fn serve_tcp_stream(stream: TcpStream, state: &SharedState) -> Result<()> {
     stream.set_nodelay(true)?;
     let deadline = Instant::now() + HANDSHAKE_TIMEOUT;
-    match &state.get_credentials().web_socket_acceptor {
-        Some(acceptor) => {
-            serve_connection(timeout_at(deadline, acceptor.accept(stream)).await??, deadline, state).await
-        }
-        None => serve_connection(stream, deadline, state).await,
+    // A browser refuses a self-signed certificate for WebSocket, and a native client always uses TLS.
+    let mut first_byte = [TLS_HANDSHAKE_BYTE];
+    if state.config.certificate_files.is_none() {
+        timeout_at(deadline, stream.peek(&mut first_byte)).await??;
     }
+    if first_byte != [TLS_HANDSHAKE_BYTE] {
+        return serve_connection(stream, deadline, state).await;
+    }
+    let handshake = state.get_credentials().web_socket_acceptor.accept(stream);
+    serve_connection(timeout_at(deadline, handshake).await??, deadline, state).await
 }
 
 async fn serve_connection(

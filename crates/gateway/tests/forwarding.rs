@@ -33,6 +33,7 @@ async fn build_config() -> GatewayConfig {
     });
     let listen_address = "127.0.0.1:0".parse().unwrap();
     GatewayConfig {
+        advertised_ports: framelog_protocol::GatewayPorts { port: 443, first_client_port: 7700, stride: 0 },
         listen_address,
         certificate_files: None,
         routes,

@@ -3,7 +3,8 @@
 //! ```text
 //! marker   = progress checksum:u64 run                   checksum = xxh3(run, seed = binding)
 //! progress = log_count:u64 (synced:u64 oldest_needed:u64)*
-//! run      = version:u8 is_outdated:u8 (id:u32 restored:u64 verified_count:u32 boot_count:u32 boot_id:u64*)*
+//! run      = version:u8 is_outdated:u8 is_diverged:u8 log*
+//! log      = id:u32 run_start:u64 restored:u64 verified_count:u32 boot_count:u32 boot_id:u64*
 //! ```
 //!
 //! A sync overwrites only `progress`. A kill can interrupt that write between two pages, but no integer spans two, and
@@ -31,8 +32,10 @@ impl Marker {
     pub fn encode(&self, binding: &[u8]) -> Vec<u8> {
         let (mut bytes, mut run) = (Vec::new(), vec![FORMAT_VERSION]);
         run.write_bool(self.is_outdated);
+        run.write_bool(self.is_diverged);
         for log in &self.logs {
             run.write_u32(log.id.0);
+            run.write_u64(log.run_start_sequence);
             run.write_u64(log.restored_sequence);
             run.write_u32(log.verified_boot_count as u32);
             run.write_u32(log.boot_ids.len() as u32);
@@ -53,10 +56,11 @@ impl Marker {
             return Err(DecodeError::Invalid("marker checksum"));
         }
         reader.read_version("marker", FORMAT_VERSION)?;
-        let is_outdated = reader.read_bool()?;
+        let (is_outdated, is_diverged) = (reader.read_bool()?, reader.read_bool()?);
         let read_log = |(synced_sequence, oldest_needed_sequence)| {
             Ok(MarkedLog {
                 id: LogId(reader.read_u32()?),
+                run_start_sequence: reader.read_u64()?,
                 restored_sequence: reader.read_u64()?,
                 verified_boot_count: reader.read_u32()? as usize,
                 boot_ids: (0..reader.read_u32()?).map(|_| reader.read_u64().map(BootId)).collect::<Result<_, _>>()?,
@@ -64,6 +68,7 @@ impl Marker {
                 oldest_needed_sequence,
             })
         };
-        Ok(Self { logs: progress.into_iter().map(read_log).collect::<Result<_, DecodeError>>()?, is_outdated })
+        let logs = progress.into_iter().map(read_log).collect::<Result<_, DecodeError>>()?;
+        Ok(Self { logs, is_outdated, is_diverged })
     }
 }

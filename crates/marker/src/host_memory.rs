@@ -22,6 +22,11 @@ impl HostMemory {
 
     /// Calls [`Marker::record_sync`] for the running process.
     pub fn record_sync(&mut self, log_id: LogId, synced_sequence: u64, release_sequence: u64) {
-        self.markers.last_mut().expect("a server has started").record_sync(log_id, synced_sequence, release_sequence);
+        self.get_current_marker().record_sync(log_id, synced_sequence, release_sequence);
+    }
+
+    /// Returns the marker of the running process.
+    pub fn get_current_marker(&mut self) -> &mut Marker {
+        self.markers.last_mut().expect("a server has started")
     }
 }

@@ -1,5 +1,7 @@
 //! What one run of consecutive verified boots has synchronized, and how a disk compares with that.
 
+use std::cmp::Ordering;
+
 use framelog_protocol::BootId;
 
 /// An older disk is not recognized. A crash loop with one start a second takes over an hour to exceed this.
@@ -29,6 +31,8 @@ pub struct Marker {
     pub(crate) logs: Vec<MarkedLog>,
     /// Whether the first boot of the run found that synced writes were missing.
     pub(crate) is_outdated: bool,
+    /// Whether the first boot of the run found that another run had continued a shorter copy of its disk.
+    pub(crate) is_diverged: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,6 +42,8 @@ pub(crate) struct MarkedLog {
     pub boot_ids: Vec<BootId>,
     /// How many of the newest `boot_ids` belong to the run.
     pub verified_boot_count: usize,
+    /// The newest batch that the first boot of the run restored.
+    pub run_start_sequence: u64,
     /// The newest batch that the last boot restored.
     pub restored_sequence: u64,
     pub synced_sequence: u64,
@@ -56,6 +62,8 @@ pub(crate) enum Comparison {
     Superseded,
     /// The disk lacks batches that the marker names.
     Incomplete,
+    /// The marker's run began on a shorter copy of the disk, and has not written the disk itself.
+    Diverged,
 }
 
 impl Marker {
@@ -84,7 +92,15 @@ impl Marker {
         if !iter_pairs().any(|(marked, log)| marked.lists_last_boot(log) || marked.is_superseded(log)) {
             return Comparison::Unrelated;
         }
-        iter_pairs().map(|(marked, log)| marked.compare_log(log)).max().unwrap_or(Comparison::Unrelated)
+        match iter_pairs().map(|(marked, log)| marked.compare_log(log)).max().unwrap_or(Comparison::Unrelated) {
+            Comparison::Incomplete => {
+                let iter_orders = || iter_pairs().map(|(marked, log)| marked.compare_run_start(log));
+                let is_original = iter_orders().all(|order| order.is_some_and(Ordering::is_ge))
+                    && iter_orders().any(|order| order == Some(Ordering::Greater));
+                if is_original { Comparison::Diverged } else { Comparison::Incomplete }
+            }
+            comparison => comparison,
+        }
     }
 
     pub(crate) fn find_log(&self, log_id: LogId) -> Option<&MarkedLog> {
@@ -109,6 +125,9 @@ impl MarkedLog {
             id: log.id,
             verified_boot_count: boot_ids.len().min(earlier_boot_count + 1),
             boot_ids,
+            run_start_sequence: predecessor
+                .filter(|_| earlier_boot_count > 0)
+                .map_or(log.last_sequence, |marked| marked.run_start_sequence),
             restored_sequence: log.last_sequence,
             synced_sequence: log.last_sequence,
             oldest_needed_sequence: log.first_sequence,
@@ -121,6 +140,12 @@ impl MarkedLog {
 
     fn is_superseded(&self, log: &RestoredLog) -> bool {
         !self.lists_last_boot(log) && self.boot_ids.last().is_some_and(|boot_id| log.boot_ids.contains(boot_id))
+    }
+
+    /// Compares the length of `log` with that on which the run began. Returns `None` if their last boots differ.
+    fn compare_run_start(&self, log: &RestoredLog) -> Option<Ordering> {
+        let boot_before_run = self.boot_ids.iter().nth_back(self.verified_boot_count)?;
+        (log.boot_ids.last() == Some(boot_before_run)).then(|| log.last_sequence.cmp(&self.run_start_sequence))
     }
 
     fn compare_log(&self, log: &RestoredLog) -> Comparison {

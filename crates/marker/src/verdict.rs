@@ -20,10 +20,13 @@ pub struct DiskProof {
     pub verified_boot_count: usize,
     /// Whether the first of those boots found that synced writes were missing.
     pub is_outdated: bool,
+    /// Whether the first of those boots found that the server had meanwhile run on a shorter copy of the disk. The disk
+    /// then counts as a log only for the boots that it lists.
+    pub is_diverged: bool,
 }
 
 impl DiskProof {
-    pub const UNVERIFIED: Self = Self { verified_boot_count: 1, is_outdated: false };
+    pub const UNVERIFIED: Self = Self { verified_boot_count: 1, is_outdated: false, is_diverged: false };
 }
 
 #[derive(Debug)]
@@ -42,19 +45,22 @@ pub fn start_boot(markers: &[Marker], logs: &[RestoredLog]) -> BootStart {
     let comparisons = Vec::from_iter(markers.iter().map(|marker| marker.compare_disk(logs)));
     let find_index = |expected| comparisons.iter().position(|comparison| *comparison == expected);
     let complete_index = find_index(Comparison::Complete);
-    let match_count = comparisons.iter().filter(|found| matches!(found, Comparison::Complete | Comparison::Incomplete));
+    let is_match = |found: &&Comparison| !matches!(found, Comparison::Unrelated | Comparison::Superseded);
     let lacks_boot_list = logs.iter().any(|log| log.boot_ids.is_empty() && log.last_sequence > 0);
-    let (verdict, is_outdated) = match (complete_index, match_count.count()) {
+    let (verdict, is_outdated) = match (complete_index, comparisons.iter().filter(is_match).count()) {
         (Some(index), 1) => (Verdict::Verified, markers[index].is_outdated),
         // Another run has continued from a copy of this disk, and may have acknowledged writes.
         (Some(index), _) => (Verdict::Unverified, markers[index].is_outdated),
-        (None, 0) if !lacks_boot_list => (Verdict::Unverified, false),
-        (None, _) => (Verdict::Outdated, true),
+        (None, _) if lacks_boot_list || comparisons.contains(&Comparison::Incomplete) => (Verdict::Outdated, true),
+        (None, _) => (Verdict::Unverified, false),
     };
+    let is_diverged =
+        comparisons.contains(&Comparison::Diverged) || complete_index.is_some_and(|index| markers[index].is_diverged);
     let predecessor = complete_index.filter(|_| verdict == Verdict::Verified).map(|index| &markers[index]);
     let mark_log = |log: &RestoredLog| MarkedLog::new(log, predecessor.and_then(|marker| marker.find_log(log.id)));
-    let marker = Marker { logs: logs.iter().map(mark_log).collect(), is_outdated };
-    let get_proof = |log: &MarkedLog| DiskProof { verified_boot_count: log.verified_boot_count, is_outdated };
+    let marker = Marker { logs: logs.iter().map(mark_log).collect(), is_outdated, is_diverged };
+    let get_proof =
+        |log: &MarkedLog| DiskProof { verified_boot_count: log.verified_boot_count, is_outdated, is_diverged };
     BootStart {
         verdict,
         proofs: marker.logs.iter().map(get_proof).collect(),

@@ -7,7 +7,8 @@ use framelog_protocol::BootId;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-const OUTDATED: DiskProof = DiskProof { verified_boot_count: 1, is_outdated: true };
+const OUTDATED: DiskProof = DiskProof { is_outdated: true, ..DiskProof::UNVERIFIED };
+const DIVERGED: DiskProof = DiskProof { is_diverged: true, ..DiskProof::UNVERIFIED };
 
 /// The boot that wrote each batch of each log, and the number of deleted batches at the log's start.
 #[derive(Clone, Default)]
@@ -69,7 +70,7 @@ impl Server {
 }
 
 fn create_verified_proof(verified_boot_count: usize) -> DiskProof {
-    DiskProof { verified_boot_count, is_outdated: false }
+    DiskProof { verified_boot_count, ..DiskProof::UNVERIFIED }
 }
 
 #[test]
@@ -98,7 +99,7 @@ fn one_missing_batch_of_any_log_makes_all_logs_outdated_for_the_whole_run() {
         server.disk = copy;
         assert_eq!(server.restart(2), [OUTDATED; 2]);
         assert_eq!(server.restart_and_sync(), OUTDATED);
-        assert_eq!(server.restart_and_sync(), DiskProof { verified_boot_count: 2, is_outdated: true });
+        assert_eq!(server.restart_and_sync(), DiskProof { verified_boot_count: 2, ..OUTDATED });
     }
 }
 
@@ -160,7 +161,10 @@ fn the_newest_disk_counts_as_a_log_again_after_a_run_on_its_backup() {
     assert_eq!(server.restart_and_sync(), OUTDATED);
     let mut disk_of_other_run = std::mem::replace(&mut server.disk, newest_disk);
     // The other run's marker does not list a boot that came after the backup.
-    assert_eq!([(); 2].map(|()| server.restart_and_sync()), [1, 2].map(create_verified_proof));
+    assert_eq!(
+        [(); 2].map(|()| server.restart_and_sync()),
+        [DIVERGED, DiskProof { verified_boot_count: 2, ..DIVERGED }]
+    );
     std::mem::swap(&mut server.disk, &mut disk_of_other_run);
     assert!(server.restart_and_sync().is_outdated);
 }
@@ -236,14 +240,17 @@ fn no_boot_is_verified_for_a_predecessor_whose_acknowledged_batch_it_lacks() {
 }
 
 #[test]
-#[should_panic(expected = "the complete disk counts as no log")]
-fn known_issue_a_disk_that_is_longer_than_a_started_copy_is_not_outdated() {
-    let mut server = Server::create(0);
-    let copy = server.disk.clone();
-    (0..2).for_each(|index| server.sync_batch(index, 0));
-    let complete_disk = std::mem::replace(&mut server.disk, copy);
-    server.memory = HostMemory::default();
-    assert_eq!(server.restart_and_sync(), DiskProof::UNVERIFIED);
-    server.disk = complete_disk;
-    assert_eq!(server.restart_and_sync(), DiskProof::UNVERIFIED, "the complete disk counts as no log");
+fn after_a_reboot_and_a_run_on_a_copy_only_a_longer_disk_counts_as_a_log() {
+    for (added_counts, expected) in [([2, 2], DIVERGED), ([1, 2], DIVERGED), ([1, 1], OUTDATED), ([2, 0], OUTDATED)] {
+        let mut server = Server::create(0);
+        let mut returning_server = server.clone();
+        for (index, added_count) in added_counts.into_iter().enumerate() {
+            server.sync_batch(index, 0);
+            (0..added_count).for_each(|_| returning_server.sync_batch(index, 0));
+        }
+        server.memory = HostMemory::default();
+        assert_eq!([(); 3].map(|()| server.restart_and_sync()), [1, 2, 3].map(create_verified_proof));
+        server.disk = returning_server.disk;
+        assert_eq!(server.restart_and_sync(), expected, "{added_counts:?}");
+    }
 }

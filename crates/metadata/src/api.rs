@@ -9,8 +9,12 @@ use crate::ids::{DiskId, LineageId};
 
 /// The most rooms in one page. A larger `limit` counts as this, and 0 as 1.
 pub const MAX_PAGE_ROOM_COUNT: usize = 1000;
+/// The most rooms in one [`Request::GetRooms`].
+pub const MAX_ROOM_BATCH_COUNT: usize = 100;
 /// The most servers in one [`Request::ExpectServers`].
 pub const MAX_EXPECTED_SERVER_COUNT: usize = 256;
+/// The most bytes in [`Waits::cause`].
+pub const MAX_CAUSE_BYTES: usize = 32;
 /// The most addresses in a [`Binding`].
 pub const MAX_TOKEN_ADDRESS_COUNT: usize = 8;
 
@@ -31,10 +35,14 @@ pub enum Request {
     /// Puts a room in the feed as lost, unless its status is no longer `searched_status`. Every server that may hold it
     /// must have denied it or been forgotten. Answered with [`Response::Room`].
     MarkRoomLost { room_id: RoomId, searched_status: RoomStatus, retention_s: u32 },
+    /// Makes a lost room live, because it has a leader again. Answered with [`Response::Room`].
+    ReviveRoom { room_id: RoomId },
     /// Closes the rooms that ended or were lost over `min_age_s` ago. Answered with [`Response::Done`].
     ExpireResults { min_age_s: u32 },
     /// Answered with [`Response::Room`].
     GetRoom { room_id: RoomId },
+    /// For a holder of results. Answered with [`Response::RoomStatuses`]. In a sweep an unknown room is unregistered.
+    GetRooms { room_ids: Vec<RoomId> },
     /// Answered with [`Response::Rooms`].
     ListRooms { previous_room_id: Option<RoomId>, filter: RoomFilter, limit: usize },
     /// Answered with [`Response::Feed`]. Without a `cursor`, the feed starts at the oldest retained result.
@@ -47,15 +55,54 @@ pub enum Request {
     FinishSweep { lineage_id: LineageId, stage: SweepStage },
     /// The last request of a drain. Answered with [`Response::Done`].
     Leave,
+    /// Limits a creation, a listing or a read of the feed to `namespace`, or says that a reported room belongs to it.
+    /// Both steps of a creation may then be answered with [`Response::QuotaExceeded`].
+    InNamespace { namespace: Namespace, request: Box<Request> },
+    /// For a room whose creation is over. Answered with [`Response::RoomIdClosed`] if this registry has issued the id and
+    /// has no such room, which it then never registers, and otherwise with [`Response::Room`].
+    CloseRoomId { room_id: RoomId },
+    /// Reports the end of a room that its creation did not register. If a sweep has adopted the room, this undoes that,
+    /// unless its key may have been answered with it. It then counts as [`Self::EndRoom`]. Answered with [`Response::Done`].
+    DiscardRoom { room_id: RoomId, retention: Retention },
+    /// In a sweep: reports a partial replay, whose retention began with the loss. Answered with [`Response::Done`].
+    AdoptLostRoom(AdoptedRoom),
+    /// In a sweep: reports a replica that does not know whether its entry 0 is committed. Unless another report shows
+    /// more, the room is [`RoomStatus::Uncommitted`]. Answered with [`Response::Done`].
+    AdoptUncommittedRoom(AdoptedRoom),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Namespace {
+    /// A hash of its name.
+    pub id: u64,
+    pub max_live_room_count: Option<u32>,
 }
 
 impl Request {
+    pub fn wrap_in_namespace(self, namespace: Option<Namespace>) -> Self {
+        match namespace {
+            Some(namespace) => Self::InNamespace { namespace, request: Box::new(self) },
+            None => self,
+        }
+    }
+
+    pub(crate) fn split_namespace(&self) -> (Option<Namespace>, &Self) {
+        match self {
+            Self::InNamespace { namespace, request } => (Some(*namespace), request.split_namespace().1),
+            request => (None, request),
+        }
+    }
+
     pub(crate) fn check_limits(&self) -> Result<(), RequestError> {
-        let (field, length, max_length) = match self {
-            Self::RegisterRoom { key: Some(key), .. } | Self::AdoptRoom(AdoptedRoom { key: Some(key), .. }) => {
+        let (field, length, max_length) = match self.split_namespace().1 {
+            Self::RegisterRoom { key: Some(key), .. }
+            | Self::AdoptRoom(AdoptedRoom { key: Some(key), .. })
+            | Self::AdoptLostRoom(AdoptedRoom { key: Some(key), .. })
+            | Self::AdoptUncommittedRoom(AdoptedRoom { key: Some(key), .. }) => {
                 ("token_addresses", key.token_addresses.len(), MAX_TOKEN_ADDRESS_COUNT)
             }
             Self::ExpectServers(servers) => ("ExpectServers", servers.len(), MAX_EXPECTED_SERVER_COUNT),
+            Self::GetRooms { room_ids } => ("room_ids", room_ids.len(), MAX_ROOM_BATCH_COUNT),
             _ => return Ok(()),
         };
         if length > max_length {
@@ -69,19 +116,23 @@ impl Request {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Response {
     Done,
-    /// No other request gets this id. It must be registered within 30 s.
+    /// No other request gets this id. It must be registered within 30 s, and before a recovery of the group.
     NewRoomId(RoomId),
     Registered,
     Bound(Binding),
     /// The id will never be registered. The creation starts again.
     RoomIdClosed,
     Room(RoomStatus),
+    /// In the order of the request, each with the seconds until it closes if it has ended, and otherwise 0.
+    RoomStatuses(Vec<(RoomStatus, u32)>),
     Rooms(RoomPage),
     Feed(FeedPage),
     /// This server has stored the statement. So has every member but `unconfirmed_servers`, which get it from the group.
     Forgotten {
         unconfirmed_servers: ServerList,
     },
+    /// The namespace has its maximum of live rooms. The id will never be registered.
+    QuotaExceeded,
 }
 
 pub type RequestResult = Result<Response, RequestError>;
@@ -90,7 +141,7 @@ pub type RequestResult = Result<Response, RequestError>;
 pub enum RequestError {
     #[error(
         "this server has not joined a cluster: a first start needs three servers and an answer from every seed; \
-         if seeds are gone for good, run `framelog recover`"
+         if seeds are gone for good, run `framelog recover --lost-servers` with their ids"
     )]
     NotJoined,
     #[error(
@@ -116,10 +167,21 @@ pub enum RequestError {
     ServerIsRunning(ServerId),
     #[error("server {} is not a member of this cluster", .0.0)]
     UnknownServer(ServerId),
+    #[error("a recovery needs a second server, and none answers; start one, with an empty disk if need be")]
+    NoSecondServer,
+    #[error("{cause}; the disks of servers {forgotten_servers} stay forgotten")]
+    RecoveryFailed { cause: String, forgotten_servers: ServerList },
     #[error("another `framelog recover` or `framelog server forget` is in progress on this server")]
     OperationInProgress,
     #[error("{field} has {length} items, and may have {max_length}")]
     TooLong { field: String, length: usize, max_length: usize },
+    #[error("the registry was rebuilt, and the servers of this key's room have yet to recover it or give it up")]
+    KeyUncommitted,
+    #[error(
+        "the registry was rebuilt while this key had several rooms, and no player has joined one yet; \
+         use the tokens of an earlier reply, or without one a new key"
+    )]
+    KeyContested,
 }
 
 /// The size of a set of servers, and its lowest ids.
@@ -172,7 +234,7 @@ pub struct Binding {
 /// The first report of an end fixes these for good.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Retention {
-    /// The time since the end. It counts only for a room that the registry did not know, so that an outage hides no result.
+    /// The time since the end. It shortens the retention only of a room that the registry did not know, so that an outage hides no result.
     pub age_s: u32,
     /// From the end.
     pub retention_s: u32,
@@ -207,10 +269,13 @@ pub enum RoomStatus {
     },
     /// The room stays so until a result turns up or an operator expires it. Its replicas must be kept.
     Lost,
-    /// The room does not exist, but may still be registered. Its replicas must be kept.
+    /// The room does not exist, but may still be registered, or be reported by the asking server. Its replicas must be kept.
     Unregistered,
     /// The room has expired or was never registered. Its result, and a replica without a leader or a player, may go.
     Closed,
+    /// Only in the answer to [`Request::GetRooms`]; elsewhere the room is live. A sweep has adopted it from replicas that
+    /// know of no commit. A holder that does is to report it. If the room is lost before that, it has never existed.
+    Uncommitted,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -277,4 +342,19 @@ pub struct Waits {
     pub server_ids: Vec<ServerId>,
     pub zones: Vec<Zone>,
     pub includes_all_servers: bool,
+    /// The host's encoding of why. It is cut to [`MAX_CAUSE_BYTES`].
+    pub cause: Vec<u8>,
+}
+
+/// Why a starting server is not ready.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReadinessObstacle {
+    /// The voters are not as planned.
+    Voters,
+    /// The server has not reported its keys.
+    Sweep,
+    /// That server is silent, or has not answered a survey since this boot and the latest failure.
+    NoSurvey(ServerId),
+    /// The [`Waits`] of `server_id` include this server.
+    Waiting { server_id: ServerId, cause: Vec<u8> },
 }

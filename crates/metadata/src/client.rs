@@ -8,17 +8,20 @@ use rand::seq::IteratorRandom;
 
 use self::member_copy::MemberCopy;
 use self::request_queue::RequestQueue;
-use crate::api::{MemberState, Request, RequestError, RequestId, RequestResult, SweepStage, Waits};
+use crate::api::{
+    MAX_CAUSE_BYTES, MemberState, ReadinessObstacle, Request, RequestError, RequestId, RequestResult, SweepStage, Waits,
+};
 use crate::context::Context;
 use crate::host::Output;
 use crate::identity::ForgottenDisk;
 use crate::ids::LineageId;
-use crate::members::{MemberPage, TableVersion};
+use crate::members::{MemberPage, SweepState, TableVersion};
 use crate::message::{Leadership, Message, Report, ReportReply};
 use crate::timing::{REPORT_INTERVAL_US, RETRY_INTERVAL_US, SILENCE_TIMEOUT_US, TICK_US, get_backoff_us};
 
 /// Longer lists of an answer to a survey count as all servers.
 const MAX_WAIT_COUNT: usize = 64;
+const MAX_REPORTED_ROW_COUNT: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Client {
@@ -28,6 +31,7 @@ pub(crate) struct Client {
     leader: Option<Leadership>,
     /// When the first message went out to which the leader has not answered.
     unanswered_since_us: Option<u64>,
+    searched_us: Option<u64>,
     next_search_us: u64,
     search_count: u32,
     last_report: Option<Report>,
@@ -39,7 +43,9 @@ pub(crate) struct Client {
     requested_survey: (TableVersion, u64),
     requested_sweep: Option<LineageId>,
     expiry_token: u32,
-    pub is_ready: bool,
+    next_member_request_us: u64,
+    pub readiness_obstacle: Option<ReadinessObstacle>,
+    pub is_full: bool,
     pub is_draining: bool,
     pub is_vote_released: bool,
 }
@@ -56,10 +62,13 @@ impl Client {
     }
 
     /// A leader names itself when it begins to serve. It has dropped what was sent to it before.
-    pub fn handle_hint(&mut self, now_us: u64, sender_id: ServerId, leader: Leadership) {
+    pub fn handle_hint(&mut self, context: &Context, sender_id: ServerId, leader: Leadership) {
+        let now_us = context.now_us;
         if Some(leader) > self.leader || Some(leader) == self.leader && leader.server_id == sender_id {
-            (self.leader, self.unanswered_since_us) = (Some(leader), None);
-            (self.next_report_us, self.search_count) = (0, 0);
+            if !(context.is_ready && context.is_cluster_large()) {
+                self.next_report_us = 0;
+            }
+            (self.leader, self.unanswered_since_us, self.search_count) = (Some(leader), None, 0);
             self.requests.requeue_requests();
         } else if Some(leader) == self.leader && self.get_silence_us(now_us) >= SILENCE_TIMEOUT_US {
             // Others hear the leader, so this server is of no use as a voter.
@@ -80,6 +89,9 @@ impl Client {
             {
                 // A delayed report of an earlier disk can make the sweep due again.
                 self.requested_sweep.take_if(|requested_id| *requested_id == lineage_id);
+                if context.get_identity().get_lineage_id() == Some(lineage_id) {
+                    context.update_identity(|identity| identity.has_reported_rooms = true);
+                }
             }
         }
     }
@@ -92,8 +104,9 @@ impl Client {
 
     pub fn answer_survey(&mut self, version: TableVersion, mut waits: Waits) {
         if waits.server_ids.len() + waits.zones.len() > MAX_WAIT_COUNT {
-            waits = Waits { includes_all_servers: true, ..Waits::default() };
+            waits = Waits { includes_all_servers: true, cause: waits.cause, ..Waits::default() };
         }
+        waits.cause.truncate(MAX_CAUSE_BYTES);
         self.survey = (version, waits);
     }
 
@@ -107,21 +120,29 @@ impl Client {
     }
 
     /// A new disk gets the member table from any server, because a recovery may need it before there is a leader.
-    pub fn request_members(&self, context: &mut Context, server_id: ServerId) {
-        if self.find_leader(context).is_none() && context.members.len() == 0 {
+    pub fn request_members(&mut self, context: &mut Context, server_id: ServerId) {
+        let is_due = context.now_us >= self.next_member_request_us;
+        if is_due && self.find_leader(context).is_none() && context.members.len() == 0 {
+            // In a small cluster every server is asked, because only one may have the table.
+            let interval_us = (4 * context.get_min_retry_interval_us()).saturating_sub(RETRY_INTERVAL_US);
+            self.next_member_request_us = context.now_us + interval_us;
             context.send_message(server_id, Message::ReadMembers(self.member_copy.get_version(context)));
         }
     }
 
     pub fn handle_report_reply(&mut self, context: &mut Context, reply: ReportReply) {
         reply.view.iter().for_each(|view| context.observe_view(view));
-        if Some(reply.leader) < self.leader || reply.boot_id != context.config.boot_id {
+        if reply.leader.epoch > context.get_view().position.epoch
+            || Some(reply.leader) < self.leader
+            || reply.boot_id != context.config.boot_id
+        {
             return;
         }
         self.leader = Some(reply.leader);
         self.record_answer(reply.leader.server_id);
         self.next_report_us = self.next_report_us.max(self.reported_us + REPORT_INTERVAL_US);
-        self.is_ready |= reply.is_ready;
+        context.is_ready |= reply.is_ready;
+        self.readiness_obstacle = reply.readiness_obstacle.filter(|_| !context.is_ready);
         self.is_vote_released |= reply.is_vote_released;
         if std::mem::replace(&mut self.expiry_token, reply.expiry_token) != reply.expiry_token {
             context.outputs.push(Output::ResultsExpired);
@@ -131,7 +152,15 @@ impl Client {
             self.next_report_us = 0;
             return;
         }
-        if let Some(lineage_id) = reply.due_sweep.filter(|_| reply.due_sweep != self.requested_sweep) {
+        // The sweep could end with this server's report.
+        let is_member_omitted = !context.get_identity().omitted_members.is_empty();
+        // A server that was in a rival lineage has rooms from there, although its row says that it is done.
+        let is_due = |state| state != SweepState::Done || !context.get_identity().has_reported_rooms;
+        if let Some((lineage_id, state)) = reply.sweep
+            && is_due(state)
+            && Some(lineage_id) != self.requested_sweep
+            && !is_member_omitted
+        {
             self.requested_sweep = Some(lineage_id);
             context.outputs.push(Output::SweepRequested(lineage_id));
         }
@@ -153,10 +182,13 @@ impl Client {
         Report {
             peer: context.get_peer(),
             promise: identity.promise,
+            competing_epoch: context.get_competing_epoch(),
             view_position: identity.view.position,
             member_version: self.member_copy.get_version(context),
-            is_ready: self.is_ready,
+            is_ready: context.is_ready,
             is_draining: self.is_draining,
+            is_full: self.is_full,
+            has_overdue_request: self.requests.has_overdue_request(),
             is_impaired: context.now_us < self.impaired_until_us,
             survey: self.survey.clone(),
             forgotten_disks: identity
@@ -166,34 +198,60 @@ impl Client {
                 .filter(is_unlisted)
                 .take(MAX_WAIT_COUNT)
                 .collect(),
+            omitted_members: identity.omitted_members.iter().take(MAX_REPORTED_ROW_COUNT).copied().collect(),
         }
     }
 
-    /// Reports once a second, and sooner if something has changed on which the leader acts.
-    fn send_report(&mut self, context: &mut Context, leader_id: ServerId) {
-        let report = self.build_report(context);
+    /// Reports are due once a second, and sooner if something has changed on which the leader acts.
+    fn get_report_deadline_us(&self, context: &Context) -> u64 {
         let has_changed = self.last_report.as_ref().is_none_or(|last| {
-            let Report { view_position, member_version, is_ready, .. } = report;
-            report != Report { view_position, member_version, is_ready, ..last.clone() }
+            let report = self.build_report(context);
+            let Report { view_position, member_version, is_ready, has_overdue_request, .. } = report;
+            report != Report { view_position, member_version, is_ready, has_overdue_request, ..last.clone() }
         });
-        if context.now_us >= self.next_report_us
-            || has_changed && context.now_us >= self.reported_us + RETRY_INTERVAL_US
-        {
-            let silence_us = self.get_silence_us(context.now_us);
+        let change_us = self.reported_us + RETRY_INTERVAL_US.max(context.get_min_retry_interval_us());
+        if has_changed { self.next_report_us.min(change_us) } else { self.next_report_us }
+    }
+
+    fn send_report(&mut self, context: &mut Context, leader_id: ServerId) {
+        if context.now_us >= self.get_report_deadline_us(context) {
+            let interval_us = self.get_silence_us(context.now_us).max(context.get_min_retry_interval_us());
             // The reply puts this off to the regular interval.
-            self.next_report_us = context.now_us + silence_us.clamp(3 * RETRY_INTERVAL_US, REPORT_INTERVAL_US);
+            self.next_report_us = context.now_us + interval_us.clamp(3 * RETRY_INTERVAL_US, REPORT_INTERVAL_US);
+            let report = self.build_report(context);
             (self.last_report, self.reported_us) = (Some(report.clone()), context.now_us);
             self.unanswered_since_us.get_or_insert(context.now_us);
             context.send_message(leader_id, Message::Report(report));
         }
     }
 
+    /// A new leader tells every member, so only a server with a waiting caller searches at the full rate.
+    fn get_search_deadline_us(&self, context: &Context) -> u64 {
+        let min_interval_us = if self.requests.has_caller() { 0 } else { context.get_min_retry_interval_us() };
+        let silence_end_us = match self.unanswered_since_us {
+            _ if self.leader.is_none_or(|leader| leader.epoch < context.get_view().position.epoch) => 0,
+            Some(since_us) => since_us + min_interval_us.max(2 * RETRY_INTERVAL_US),
+            None => u64::MAX,
+        };
+        silence_end_us.max(self.next_search_us).max(self.searched_us.map_or(0, |time_us| time_us + min_interval_us))
+    }
+
+    /// Returns when a tick next has work.
+    pub fn get_deadline_us(&self, context: &Context) -> u64 {
+        match self.leader {
+            _ if !self.requests.is_empty() => 0,
+            _ if context.get_identity().get_cluster_id().is_none() => u64::MAX,
+            Some(_) => self.get_search_deadline_us(context).min(self.get_report_deadline_us(context)),
+            None => self.get_search_deadline_us(context),
+        }
+    }
+
     /// Asks a random voter, and every third time a random member, in case all known voters are gone.
     fn search_leader(&mut self, context: &mut Context) {
-        let is_silent = self.get_silence_us(context.now_us) >= 2 * RETRY_INTERVAL_US;
-        if !(is_silent || self.find_leader(context).is_none()) || context.now_us < self.next_search_us {
+        if context.now_us < self.get_search_deadline_us(context) {
             return;
         }
+        self.searched_us = Some(context.now_us);
         let voter_ids = Vec::from_iter(context.get_view().configuration.iter_voters().map(|voter| voter.server_id));
         let member_ids =
             (self.search_count % 3 == 2).then(|| context.members.iter_recent_server_ids()).into_iter().flatten();

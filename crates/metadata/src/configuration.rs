@@ -3,7 +3,9 @@
 use framelog_protocol::{ServerId, Zone};
 use serde::{Deserialize, Serialize};
 
-use crate::ids::{DiskId, Position, RunId};
+use crate::ids::{DiskId, LineageId, Position, RunId};
+
+const MAX_SWEEP_COUNT: usize = 16;
 
 /// One run of a server.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,6 +49,11 @@ impl Configuration {
         self.iter_voters().chain(&self.learners)
     }
 
+    pub fn has_majority_zone(&self) -> bool {
+        let count_voters = |half: &[Peer], zone| half.iter().filter(|voter| voter.zone == zone).count();
+        self.iter_halves().any(|half| half.iter().any(|voter| 2 * count_voters(half, voter.zone) > half.len()))
+    }
+
     pub fn has_voter_on(&self, server_id: ServerId) -> bool {
         self.iter_voters().any(|voter| voter.server_id == server_id)
     }
@@ -56,15 +63,41 @@ impl Configuration {
     }
 }
 
+/// The start of a lineage.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Sweep {
+    pub lineage_id: LineageId,
+    /// The position of the view whose voters had lost their logs.
+    pub base: Position,
+}
+
 /// A configuration, and the entry that has set it.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct View {
     pub position: Position,
     pub configuration: Configuration,
+    /// The latest sweeps that have led to it, oldest first.
+    pub sweeps: Vec<Sweep>,
 }
 
 impl View {
     pub fn is_later_than(&self, other: &Self) -> bool {
         self.position.get_commit_order() > other.position.get_commit_order()
+    }
+
+    /// Returns whether this view comes from a sweep of voters that `other` has replaced. It then says nothing about the
+    /// group of `other`, which may be intact. Of two views, at most one overlooks the other.
+    pub fn overlooks(&self, other: &Self) -> bool {
+        let find_fork = |view: &Self, other: &Self| {
+            view.sweeps.iter().find(|sweep| !other.sweeps.contains(sweep)).map(|sweep| sweep.base.get_commit_order())
+        };
+        find_fork(self, other)
+            .is_some_and(|base| base < find_fork(other, self).unwrap_or(other.position.get_commit_order()))
+    }
+
+    /// Returns `sweeps` after a sweep of this view.
+    pub fn extend_sweeps(&self, lineage_id: LineageId) -> Vec<Sweep> {
+        let kept_sweeps = &self.sweeps[self.sweeps.len().saturating_sub(MAX_SWEEP_COUNT - 1)..];
+        [kept_sweeps, &[Sweep { lineage_id, base: self.position }]].concat()
     }
 }

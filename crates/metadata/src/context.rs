@@ -15,7 +15,7 @@ use crate::ids::{DiskId, Epoch, RunId};
 use crate::members::MemberTable;
 use crate::message::{Message, Sender};
 use crate::storage::{Record, StoredState, Writer};
-use crate::timing::REPORT_INTERVAL_US;
+use crate::timing::{REPORT_INTERVAL_US, RETRY_INTERVAL_PER_SERVER_US};
 
 const MAX_BOOT_COUNT: usize = 32;
 /// Beyond this many messages that wait for a sync, further ones are dropped.
@@ -27,8 +27,16 @@ pub(crate) struct Context {
     pub host_now_us: u64,
     pub config: Config,
     identity: Identity,
+    /// A later view that overlooks the server's own. Its group either starts a higher epoch, or turns out to be lost.
+    competing_view: Option<View>,
     /// The local copy of the member table.
     pub members: MemberTable,
+    /// The leader has found this boot ready.
+    pub is_ready: bool,
+    /// The size of the cluster according to greetings. The member table grows only with a leader.
+    pub greeted_server_count: usize,
+    /// The server gives up no leadership before this time, so that a fault of all links does not leave the group without one.
+    pub next_resignation_us: u64,
     pub random: SmallRng,
     pub writer: Writer,
     pub codec: DatagramCodec,
@@ -49,9 +57,12 @@ impl Context {
             boot_ids: Vec::new(),
             is_outdated: false,
             affiliation: Affiliation::Empty,
+            founding_round: 0,
             promise: Epoch::default(),
             view: View::default(),
             forgotten_disks: Vec::new(),
+            omitted_members: Vec::new(),
+            has_reported_rooms: false,
         });
         let (boot_id, new_run_id) = (config.boot_id, RunId::draw(&mut random));
         let mut context = Self {
@@ -59,7 +70,11 @@ impl Context {
             host_now_us,
             config,
             identity,
+            competing_view: None,
             members: stored.members,
+            is_ready: false,
+            greeted_server_count: 0,
+            next_resignation_us: 0,
             random,
             writer: Writer::new(stored.last_sequence, stored.stored_bytes),
             codec: DatagramCodec::default(),
@@ -70,7 +85,8 @@ impl Context {
         context.update_identity(|identity| {
             if proof.verified_boot_count < 2 || identity.boot_ids.is_empty() {
                 identity.run_id = new_run_id;
-                identity.is_outdated |= proof.is_outdated;
+                // The voters name disks, so nothing shows whether the run on a diverged disk's copy has voted.
+                identity.is_outdated |= proof.is_outdated || proof.is_diverged;
             }
             identity.boot_ids.push(boot_id);
             identity.boot_ids.drain(..identity.boot_ids.len().saturating_sub(MAX_BOOT_COUNT));
@@ -110,12 +126,37 @@ impl Context {
 
     /// `view` must be committed.
     pub fn observe_view(&mut self, view: &View) {
-        if view.is_later_than(self.get_view()) {
-            self.update_identity(|identity| {
-                identity.promise = identity.promise.max(view.position.epoch);
-                identity.view = view.clone();
-            });
+        if !view.is_later_than(self.get_view()) {
+            return;
         }
+        if !view.overlooks(self.get_view()) {
+            self.store_view(view.clone());
+        } else if self.competing_view.as_ref().is_none_or(|rival| view.is_later_than(rival)) {
+            let voter_ids = Vec::from_iter(view.configuration.iter_voters().map(|voter| voter.server_id.0));
+            tracing::error!(
+                ?voter_ids,
+                "former voters have rebuilt the registry without the current ones; ignoring it"
+            );
+            self.competing_view = Some(view.clone());
+        }
+    }
+
+    fn store_view(&mut self, view: View) {
+        self.competing_view.take_if(|rival| !rival.is_later_than(&view) || !rival.overlooks(&view));
+        self.update_identity(|identity| {
+            identity.promise = identity.promise.max(view.position.epoch);
+            identity.has_reported_rooms &= identity.view.sweeps == view.sweeps;
+            identity.view = view;
+        });
+    }
+
+    pub fn get_competing_epoch(&self) -> Option<Epoch> {
+        self.competing_view.as_ref().map(|view| view.position.epoch)
+    }
+
+    /// The server's own voters must have lost their logs.
+    pub fn accept_competing_view(&mut self) {
+        self.competing_view.take().into_iter().for_each(|view| self.store_view(view));
     }
 
     pub fn forget_disks(&mut self, disks: impl IntoIterator<Item = ForgottenDisk>) {
@@ -139,6 +180,20 @@ impl Context {
     pub fn get_sender(&self) -> Sender {
         let (Config { server_id, boot_id, .. }, identity) = (self.config.clone(), &self.identity);
         Sender { cluster_id: identity.get_cluster_id(), server_id, disk_id: identity.disk_id, boot_id: boot_id.0 }
+    }
+
+    pub fn estimate_server_count(&self) -> usize {
+        if self.is_ready { self.members.len() } else { self.members.len().max(self.greeted_server_count) }
+    }
+
+    /// Returns the shortest interval for a message that all servers may be repeating to the same receiver.
+    pub fn get_min_retry_interval_us(&self) -> u64 {
+        self.estimate_server_count() as u64 * RETRY_INTERVAL_PER_SERVER_US
+    }
+
+    /// Returns whether the servers' regular reports alone are as many as a leader should get. None is then hurried.
+    pub fn is_cluster_large(&self) -> bool {
+        self.get_min_retry_interval_us() >= REPORT_INTERVAL_US
     }
 
     /// Returns a time between a half and one and a half times `interval_us` from now.

@@ -8,7 +8,7 @@ use crate::codec::{MAX_PAYLOAD_BYTES, append_value, encode_value};
 use crate::message::{Message, Sender};
 
 /// The largest datagram in an [`crate::Output::Send`].
-pub const MAX_DATAGRAM_BYTES: usize = 1100;
+pub const MAX_DATAGRAM_BYTES: usize = 1060;
 const WIRE_VERSION: u8 = 1;
 /// The incomplete messages that are kept. The oldest gives way.
 const MAX_INCOMPLETE_COUNT: usize = 64;

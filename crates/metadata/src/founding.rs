@@ -2,6 +2,8 @@
 //!
 //! The lowest seed proposes a record once every seed has answered as empty. Each disk accepts one record, and it becomes
 //! active once every seed has stored it. So a second cluster forms only if every seed has lost its disk.
+//!
+//! An operator can only take lost servers out of the seeds, and start a new round, in which rival records are void.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -38,14 +40,18 @@ pub(crate) struct Founding {
     first_greeting_us: Option<u64>,
     greeted_us: u64,
     next_greeting_us: u64,
+    /// When a seed last answered.
+    answered_us: Option<u64>,
     /// Since when a founding has been possible.
     eligible_since_us: Option<u64>,
     foreign_cluster_id: Option<ClusterId>,
+    /// The servers that an operator's command names while it runs here.
+    pub lost_server_ids: BTreeSet<ServerId>,
 }
 
 fn build_first_view(record: &FoundingRecord) -> View {
     let position = Position { epoch: Epoch::FIRST, term: Position::FIRST_TERM, index: 1 };
-    View { position, configuration: Configuration::from_voters(record.voters.clone()) }
+    View { position, configuration: Configuration::from_voters(record.voters.clone()), sweeps: Vec::new() }
 }
 
 impl Founding {
@@ -73,8 +79,12 @@ impl Founding {
             peer: context.get_peer(),
             has_earlier_data: context.config.has_earlier_data,
             affiliation: context.get_identity().affiliation.clone(),
+            round: context.get_identity().founding_round,
+            lost_server_ids: self.lost_server_ids.clone(),
             view: context.get_view().clone(),
             seed_addresses: self.iter_seed_addresses().take(MAX_RELAYED_SEED_COUNT).copied().collect(),
+            server_count: context.estimate_server_count(),
+            has_member_table: context.members.len() > 0,
         };
         context.send_when_synced(Destination::Address(address), Message::Greeting(greeting));
     }
@@ -97,14 +107,16 @@ impl Founding {
             (Some(_), _) => {}
             (None, _) => self.record_greeting(context, voter, &greeting),
         }
-        // A member that knows the same view needs no answer.
-        let is_news =
-            !matches!(greeting.affiliation, Affiliation::Active(_)) || context.get_view().is_later_than(&greeting.view);
+        // A member that knows the same view needs no answer, unless it is to ask this server for the member table.
+        let is_news = !matches!(greeting.affiliation, Affiliation::Active(_))
+            || context.get_view().is_later_than(&greeting.view)
+            || !greeting.has_member_table && context.members.len() > 0;
         if !greeting.is_reply && is_news {
             self.send_greeting(context, source, greeting.seed_address, true);
         }
         if context.get_identity().get_cluster_id().is_none() {
             self.greetings.insert(server_id, (greeting, context.now_us));
+            context.greeted_server_count = context.greeted_server_count.max(self.greetings.len());
         }
     }
 
@@ -112,6 +124,8 @@ impl Founding {
         let is_from_seed =
             greeting.is_reply && self.iter_seed_addresses().any(|address| *address == greeting.seed_address);
         if is_from_seed {
+            context.greeted_server_count = context.greeted_server_count.max(greeting.server_count);
+            self.answered_us = Some(context.now_us);
             self.seed_ids.insert(greeting.seed_address, greeting.peer.server_id);
             let known = BTreeSet::from_iter(self.iter_seed_addresses().copied());
             self.relayed_addresses.extend(greeting.seed_addresses.iter().filter(|address| !known.contains(address)));
@@ -125,14 +139,22 @@ impl Founding {
         if !(is_from_seed || self.is_seed() && has_asked_seeds) {
             return;
         }
+        let identity = context.get_identity();
+        let can_accept = greeting.round == identity.founding_round && identity.affiliation == Affiliation::Empty;
         match &greeting.affiliation {
             Affiliation::Active(cluster_id) => self.activate_cluster(context, voter, *cluster_id, &greeting.view),
-            Affiliation::Accepted(_) if context.get_identity().affiliation == Affiliation::Empty => {
-                context.update_identity(|identity| identity.affiliation = greeting.affiliation.clone());
-                self.next_greeting_us = 0;
+            Affiliation::Accepted(_) if can_accept => self.store_state(context, greeting.round, &greeting.affiliation),
+            _ if greeting.round > identity.founding_round => {
+                self.store_state(context, greeting.round, &greeting.affiliation)
             }
             _ => {}
         }
+    }
+
+    fn store_state(&mut self, context: &mut Context, round: u32, affiliation: &Affiliation) {
+        context
+            .update_identity(|identity| (identity.founding_round, identity.affiliation) = (round, affiliation.clone()));
+        (self.next_greeting_us, self.eligible_since_us) = (0, None);
     }
 
     fn activate_cluster(&mut self, context: &mut Context, voter: &mut Voter, cluster_id: ClusterId, view: &View) {
@@ -151,15 +173,25 @@ impl Founding {
         }
     }
 
-    /// Returns whether this server is the lowest seed, and every other has answered with `affiliation`.
-    fn has_all_seeds(&self, own_id: ServerId, affiliation: &Affiliation) -> bool {
-        let has_agreed = |server_id: &ServerId| {
-            let is_agreeing = |(greeting, _): &(Greeting, u64)| greeting.affiliation == *affiliation;
-            *server_id == own_id || *server_id > own_id && self.greetings.get(server_id).is_some_and(is_agreeing)
+    /// Returns whether this server is the lowest seed, and `is_agreeing` holds for every other.
+    ///
+    /// A seed that has never answered has no known id. Such seeds count as lost only if the operator has named as many servers.
+    fn has_all_seeds(&self, own_id: ServerId, is_agreeing: impl Fn(&Greeting) -> bool) -> bool {
+        let named_ids = self.greetings.values().flat_map(|(greeting, _)| &greeting.lost_server_ids);
+        let lost_ids = BTreeSet::from_iter(named_ids.chain(&self.lost_server_ids));
+        let addresses = BTreeSet::from_iter(self.iter_seed_addresses());
+        let seed_ids = Vec::from_iter(addresses.iter().filter_map(|address| self.seed_ids.get(*address)));
+        let has_unresolved_name = self.seeds.as_ref().is_none_or(|seeds| seeds.has_unresolved_name);
+        let unknown_count = addresses.len() - seed_ids.len() + usize::from(has_unresolved_name);
+        let has_agreed = |server_id: &&ServerId| {
+            **server_id == own_id
+                || lost_ids.contains(server_id)
+                || **server_id > own_id
+                    && self.greetings.get(server_id).is_some_and(|(greeting, _)| is_agreeing(greeting))
         };
         self.is_seed()
-            && self.seeds.as_ref().is_some_and(|seeds| !seeds.has_unresolved_name)
-            && self.iter_seed_addresses().all(|address| self.seed_ids.get(address).is_some_and(has_agreed))
+            && unknown_count <= lost_ids.iter().filter(|server_id| !seed_ids.contains(server_id)).count()
+            && seed_ids.iter().all(has_agreed)
     }
 
     /// Returns `None` unless three servers are present for which `predicate` holds.
@@ -186,32 +218,33 @@ impl Founding {
         Some(FoundingRecord { cluster_id: ClusterId::draw(&mut context.random), voters, imported_servers })
     }
 
-    fn activate_record(&mut self, context: &mut Context, voter: &mut Voter, record: FoundingRecord) {
-        let (cluster_id, view) = (record.cluster_id, build_first_view(&record));
-        context.update_identity(|identity| identity.affiliation = Affiliation::Accepted(record));
-        self.activate_cluster(context, voter, cluster_id, &view);
-    }
-
-    /// Founds a cluster with the servers that have answered. Only an operator can know that the other seeds are gone.
-    pub fn force_founding(&mut self, context: &mut Context, voter: &mut Voter) {
-        if let Some(record) =
-            self.draw_record(context, |greeting| !matches!(greeting.affiliation, Affiliation::Active(_)))
-        {
-            self.activate_record(context, voter, record);
+    /// Runs during an operator's command. The next round's proposal needs every seed to have left this one, so that none of
+    /// its records can become active afterwards.
+    pub fn resolve_competing_records(&mut self, context: &mut Context) {
+        let identity = context.get_identity();
+        let greetings = self.greetings.values().map(|(greeting, _)| greeting);
+        let others = greetings
+            .filter(|greeting| greeting.round == identity.founding_round)
+            .map(|greeting| &greeting.affiliation);
+        let records = others.chain([&identity.affiliation]).filter(|other| matches!(other, Affiliation::Accepted(_)));
+        if Vec::from_iter(records).windows(2).any(|pair| pair[0] != pair[1]) {
+            self.store_state(context, identity.founding_round + 1, &Affiliation::Empty);
         }
     }
 
     fn advance_founding(&mut self, context: &mut Context, voter: &mut Voter) {
         self.greetings.retain(|_, (_, received_us)| context.now_us < *received_us + SILENCE_TIMEOUT_US);
-        let affiliation = context.get_identity().affiliation.clone();
+        let (round, affiliation) = (context.get_identity().founding_round, context.get_identity().affiliation.clone());
+        let is_agreeing = |greeting: &Greeting| greeting.round == round && greeting.affiliation == affiliation;
         let has_all_seeds =
-            context.config.may_found_cluster && self.has_all_seeds(context.config.server_id, &affiliation);
-        let draft =
-            has_all_seeds.then(|| self.draw_record(context, |greeting| greeting.affiliation == affiliation)).flatten();
+            context.config.may_found_cluster && self.has_all_seeds(context.config.server_id, is_agreeing);
+        let draft = has_all_seeds.then(|| self.draw_record(context, is_agreeing)).flatten();
         let eligible_since_us = self.eligible_since_us.unwrap_or(context.now_us);
         self.eligible_since_us = draft.as_ref().map(|_| eligible_since_us);
         match (draft, affiliation) {
-            (Some(_), Affiliation::Accepted(record)) => self.activate_record(context, voter, record),
+            (Some(_), Affiliation::Accepted(record)) => {
+                self.activate_cluster(context, voter, record.cluster_id, &build_first_view(&record))
+            }
             (Some(record), _) if context.now_us >= eligible_since_us + context.config.founding_delay_us => {
                 context.update_identity(|identity| identity.affiliation = Affiliation::Accepted(record));
                 self.next_greeting_us = 0;
@@ -222,18 +255,45 @@ impl Founding {
 
     /// A member keeps greeting its seeds, so that one with an empty disk joins and founds nothing. `is_urgent` holds for
     /// the voters and the servers without a leader. All others together greet ten times a second.
-    pub fn run_tick(&mut self, context: &mut Context, voter: &mut Voter, is_urgent: bool) {
-        let interval_us = match context.get_identity().get_cluster_id() {
-            Some(_) if is_urgent => REPORT_INTERVAL_US,
-            Some(_) => REPORT_INTERVAL_US.max(context.members.len() as u64 * RETRY_INTERVAL_US),
+    fn get_greeting_interval_us(&self, context: &Context, is_urgent: bool) -> u64 {
+        let (own_id, retry_interval_us) = (context.config.server_id, 4 * context.get_min_retry_interval_us());
+        match context.get_identity().get_cluster_id() {
+            Some(_) if context.get_view().configuration.has_voter_on(own_id) => REPORT_INTERVAL_US,
+            Some(_) if is_urgent => REPORT_INTERVAL_US.max(retry_interval_us),
+            Some(_) => REPORT_INTERVAL_US.max(context.estimate_server_count() as u64 * RETRY_INTERVAL_US),
             None => {
-                self.advance_founding(context, voter);
-                // A server that has waited for long may be one of thousands.
-                let waited_us = self.first_greeting_us.map_or(0, |first_us| context.now_us - first_us);
-                (waited_us / 16).clamp(RETRY_INTERVAL_US, REPORT_INTERVAL_US)
+                let get_age_us = |time_us: Option<u64>| time_us.map_or(0, |time_us| context.now_us - time_us);
+                let interval_us =
+                    (get_age_us(self.first_greeting_us) / 16).clamp(RETRY_INTERVAL_US, REPORT_INTERVAL_US);
+                if self.is_seed() {
+                    return interval_us;
+                }
+                // The seeds' own greetings must not wait behind those of thousands. Silent seeds may be that busy.
+                let silence_us = get_age_us(self.answered_us.or(self.first_greeting_us));
+                interval_us.max(retry_interval_us.max(silence_us / 2).min(REPORT_INTERVAL_US))
             }
-        };
-        if self.seeds.is_some() && context.now_us >= self.next_greeting_us.min(self.greeted_us + 2 * interval_us) {
+        }
+    }
+
+    /// Returns when [`Self::run_tick`] next has work.
+    pub fn get_deadline_us(&self, context: &Context, is_urgent: bool) -> u64 {
+        match context.get_identity().get_cluster_id() {
+            None if self.is_seed() => 0,
+            _ if self.seeds.is_none() => u64::MAX,
+            _ => self.get_greeting_deadline_us(self.get_greeting_interval_us(context, is_urgent)),
+        }
+    }
+
+    fn get_greeting_deadline_us(&self, interval_us: u64) -> u64 {
+        self.next_greeting_us.min(self.greeted_us + 2 * interval_us)
+    }
+
+    pub fn run_tick(&mut self, context: &mut Context, voter: &mut Voter, is_urgent: bool) {
+        let interval_us = self.get_greeting_interval_us(context, is_urgent);
+        if context.get_identity().get_cluster_id().is_none() {
+            self.advance_founding(context, voter);
+        }
+        if self.seeds.is_some() && context.now_us >= self.get_greeting_deadline_us(interval_us) {
             self.first_greeting_us.get_or_insert(context.now_us);
             (self.greeted_us, self.next_greeting_us) = (context.now_us, context.draw_deadline_us(interval_us));
             self.iter_seed_addresses().for_each(|address| self.send_greeting(context, *address, *address, false));

@@ -4,7 +4,7 @@ use std::net::SocketAddr;
 
 use framelog_protocol::{BootId, ServerId, Zone};
 
-use crate::api::{RequestId, RequestResult};
+use crate::api::{ReadinessObstacle, RequestId, RequestResult};
 use crate::ids::{ClusterId, DiskId, LineageId};
 use crate::members::TableVersion;
 use crate::registry::RegistrySize;
@@ -19,7 +19,8 @@ pub struct Config {
     pub random_seed: u64,
     /// False for `bootstrap = never`.
     pub may_found_cluster: bool,
-    /// How long empty seeds wait for a running cluster to greet them, before they found one.
+    /// How long empty seeds wait for a running cluster to greet them, before they found one. A server waits as
+    /// long after its start before it sweeps by itself.
     pub founding_delay_us: u64,
     /// The data directory has rooms, results or a member file. That matters only without a cluster id, as in an upgrade.
     pub has_earlier_data: bool,
@@ -82,7 +83,7 @@ pub enum Output {
     ResultsExpired,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Status {
     /// `None` until the server has joined.
     pub cluster_id: Option<ClusterId>,
@@ -91,10 +92,16 @@ pub struct Status {
     pub leader_id: Option<ServerId>,
     /// The latest known voters, the outgoing ones included.
     pub voter_ids: Vec<ServerId>,
+    /// One zone has most of the voters, or of one half of them. The group does not survive its loss.
+    pub has_majority_zone: bool,
     /// 1 after the founding, and higher after each recovery.
     pub epoch_number: u32,
+    /// Changes with each sweep. `None` until the server has joined.
+    pub lineage_id: Option<LineageId>,
     /// No running server waits for this one, and the voters are as planned. It stays true.
     pub is_ready: bool,
+    /// From the leader's latest reply. `None` once the server is ready, and before it is registered.
+    pub readiness_obstacle: Option<ReadinessObstacle>,
     /// The server drains, and has no vote or one that no other server can take.
     pub is_vote_released: bool,
     /// The server takes part in nothing any more.

@@ -59,11 +59,7 @@ impl Epoch {
     pub const FIRST: Self = Self { number: 1, tag: 0 };
 
     pub fn draw_successor(self, random: &mut impl Rng) -> Self {
-        Self { tag: random.random(), ..self.get_min_successor() }
-    }
-
-    pub fn get_min_successor(self) -> Self {
-        Self { number: self.number.saturating_add(1), tag: 0 }
+        Self { number: self.number.saturating_add(1), tag: random.random() }
     }
 }
 

@@ -38,7 +38,7 @@ pub use host::*;
 pub use ids::{ClusterId, DiskId, LineageId};
 pub use members::TableVersion;
 pub use metadata::Metadata;
-pub use recovery::get_recovery_quorum;
+pub use recovery::{Decision, VoterAnswer, decide_recovery};
 pub use registry::RegistrySize;
 pub use storage::{Batch, LOG_ID, RestoreError, StoredState};
 pub use timing::TICK_US;

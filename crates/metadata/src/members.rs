@@ -31,6 +31,13 @@ pub(crate) struct MemberRow {
     pub version: u64,
 }
 
+impl MemberRow {
+    /// Such a server holds no room.
+    pub fn has_departed(&self) -> bool {
+        matches!(self.info.state, MemberState::Left | MemberState::Forgotten)
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableVersion {
     pub(crate) table_id: TableId,
@@ -78,6 +85,11 @@ impl MemberTable {
     pub fn iter_recent_server_ids(&self) -> impl Iterator<Item = ServerId> {
         let members = self.iter_rows().map(|row| row.info);
         members.filter(|info| matches!(info.state, MemberState::Running | MemberState::Down)).map(|info| info.server_id)
+    }
+
+    /// Counts the failed servers too.
+    pub fn has_three_zones(&self) -> bool {
+        BTreeSet::from_iter(self.iter_rows().filter(|row| !row.has_departed()).map(|row| row.info.zone)).len() >= 3
     }
 
     pub fn get_version(&self) -> TableVersion {
@@ -143,8 +155,8 @@ impl MemberTable {
         }
     }
 
-    pub fn iter_awaited_members(&self, stage: SweepStage) -> impl Iterator<Item = &MemberInfo> {
-        self.awaited_server_ids[stage as usize].iter().map(|server_id| &self.rows[server_id].info)
+    pub fn awaits_servers(&self, stage: SweepStage) -> bool {
+        !self.awaited_server_ids[stage as usize].is_empty()
     }
 
     pub fn list_awaited_servers(&self, stage: SweepStage) -> ServerList {
@@ -153,16 +165,15 @@ impl MemberTable {
         ServerList { server_count: server_ids.len(), first_server_ids }
     }
 
-    /// Returns whether the awaited servers are one server or one of three or more zones. Every room has a copy elsewhere.
-    pub fn awaits_one_failure_domain(&self, stage: SweepStage) -> bool {
-        let Some(first) = self.iter_awaited_members(stage).next() else { return true };
-        let iter_zones =
-            || self.iter_rows().filter(|row| row.info.state == MemberState::Running).map(|row| row.info.zone);
-        let has_three_zones = || {
-            let second_zone = iter_zones().find(|zone| *zone != first.zone);
-            iter_zones().any(|zone| zone != first.zone && Some(zone) != second_zone)
+    /// Returns whether this table's open sweep omits a server that may have rooms, as `earlier_row` from before the sweep
+    /// shows. A sweep keeps the versions of the rows.
+    pub fn must_await(&self, earlier_row: &MemberRow) -> bool {
+        let is_omitted = |row: &MemberRow| {
+            let is_recent = matches!(row.info.state, MemberState::Running | MemberState::Down);
+            row.sweep_state == SweepState::Due && (is_recent || row.version < earlier_row.version)
         };
-        self.awaited_server_ids[stage as usize].len() == 1
-            || self.iter_awaited_members(stage).all(|info| info.zone == first.zone) && has_three_zones()
+        self.awaits_servers(SweepStage::Results)
+            && !earlier_row.has_departed()
+            && self.get_row(earlier_row.info.server_id).is_none_or(is_omitted)
     }
 }

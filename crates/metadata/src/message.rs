@@ -1,17 +1,18 @@
 //! The messages between servers. No byte from the network reaches the protobuf parser of the `raft` crate.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 
 use framelog_protocol::{BootId, ServerId};
 use raft::eraftpb::{self, MessageType};
 use serde::{Deserialize, Serialize};
 
-use crate::api::{Request, RequestId, RequestResult, Waits};
+use crate::api::{ReadinessObstacle, Request, RequestId, RequestResult, Waits};
 use crate::configuration::{Peer, View};
 use crate::identity::{Affiliation, ForgottenDisk};
 use crate::ids::{ClusterId, DiskId, Epoch, LineageId, Position, RunId};
 use crate::log::LogEntry;
-use crate::members::{MemberPage, TableVersion};
+use crate::members::{MemberPage, MemberRow, SweepState, TableVersion};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Sender {
@@ -34,7 +35,10 @@ pub(crate) enum Message {
     ReportReply(ReportReply),
     ReadMembers(TableVersion),
     Members(MemberPage),
-    Requests(Vec<(RequestId, Request)>),
+    Requests {
+        has_reported_rooms: bool,
+        requests: Vec<(RequestId, Request)>,
+    },
     Responses {
         boot_id: BootId,
         results: Vec<(RequestId, RequestResult)>,
@@ -65,6 +69,25 @@ pub(crate) enum Message {
     /// Answered with [`Self::ForgetStored`].
     Forget(Vec<ForgottenDisk>),
     ForgetStored(Vec<ForgottenDisk>),
+    /// An operator at `origin_id` is about to forget `server_ids`. Answered with [`Self::ProbeReply`].
+    Probe {
+        origin_id: ServerId,
+        server_ids: BTreeSet<ServerId>,
+    },
+    ProbeReply {
+        view: View,
+        has_leader: bool,
+    },
+    /// A server of a probe was heard.
+    Objection {
+        server_id: ServerId,
+        is_relayed: bool,
+    },
+    /// Its padding is empty or fills a datagram, and its reply has the same.
+    SizeProbe {
+        is_reply: bool,
+        padding: Vec<u8>,
+    },
 }
 
 /// The only message between servers that do not share a cluster id.
@@ -76,9 +99,15 @@ pub(crate) struct Greeting {
     pub peer: Peer,
     pub has_earlier_data: bool,
     pub affiliation: Affiliation,
+    pub round: u32,
+    /// The servers that an operator's command names.
+    pub lost_server_ids: BTreeSet<ServerId>,
     pub view: View,
     /// The first of the sender's seeds.
     pub seed_addresses: Vec<SocketAddr>,
+    /// The size of the cluster, as far as the sender knows.
+    pub server_count: usize,
+    pub has_member_table: bool,
 }
 
 /// Later leaders compare greater.
@@ -94,16 +123,23 @@ pub(crate) struct Leadership {
 pub(crate) struct Report {
     pub peer: Peer,
     pub promise: Epoch,
+    /// That of a view which overlooks the server's own.
+    pub competing_epoch: Option<Epoch>,
     pub view_position: Position,
     pub member_version: TableVersion,
     pub is_ready: bool,
     pub is_draining: bool,
     /// The disk hangs, or the leader's messages do not arrive.
     pub is_impaired: bool,
+    pub is_full: bool,
+    /// The leader has left a request unanswered twice.
+    pub has_overdue_request: bool,
     /// The host's latest answer, and the member table that it knew.
     pub survey: (TableVersion, Waits),
     /// Those that the member table does not show yet.
     pub forgotten_disks: Vec<ForgottenDisk>,
+    /// The first of [`crate::identity::Identity::omitted_members`].
+    pub omitted_members: Vec<MemberRow>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,12 +149,13 @@ pub(crate) struct ReportReply {
     /// `None` unless it is later than the reported one.
     pub view: Option<View>,
     pub members: MemberPage,
-    /// The sweep that the server has not finished.
-    pub due_sweep: Option<LineageId>,
+    /// `None` until this boot is registered.
+    pub sweep: Option<(LineageId, SweepState)>,
     /// Changes with each `ExpireResults`, and is 0 before the first.
     pub expiry_token: u32,
     pub has_starting_servers: bool,
     pub is_ready: bool,
+    pub readiness_obstacle: Option<ReadinessObstacle>,
     pub is_vote_released: bool,
 }
 

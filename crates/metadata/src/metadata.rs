@@ -89,12 +89,13 @@ impl Metadata {
         batch.map(Output::Write).into_iter().chain(self.context.outputs.drain(..))
     }
 
-    /// Valid after [`Self::poll`], and at most [`crate::TICK_US`] later.
+    /// Valid after [`Self::poll`]. For a voter it is at most [`crate::TICK_US`] later.
     pub fn get_deadline_us(&self) -> u64 {
         let (context, roles) = (&self.context, &self.roles);
         let batch_us = roles.leader.as_ref().and_then(|leader| leader.get_deadline_us());
         let has_work = !context.local_messages.is_empty() || roles.voter.has_immediate_work(context);
-        let deadline_us = if has_work { 0 } else { roles.next_tick_us.min(batch_us.unwrap_or(u64::MAX)) };
+        let deadline_us =
+            if has_work { 0 } else { roles.get_tick_deadline_us(context).min(batch_us.unwrap_or(u64::MAX)) };
         context.host_now_us + deadline_us.saturating_sub(context.now_us)
     }
 
@@ -113,14 +114,14 @@ impl Metadata {
         request_id
     }
 
-    /// Declares the server's disk destroyed. It is refused if the server answers within 2 s, and is otherwise answered with
+    /// Declares the server's disk destroyed. It is refused if a reachable server hears it within 2 s, and is otherwise answered with
     /// [`crate::Response::Forgotten`]. A group that lacked only that server's answer then recovers by itself.
     pub fn forget_server(&mut self, server_id: ServerId) -> RequestId {
         self.start_operation(&[server_id], Mandate::None)
     }
 
     /// Forgets `lost_server_ids`, and is answered with [`crate::Response::Done`] once the group has a leader. A server without a
-    /// cluster founds one, without the silent seeds. With `discards_logs` the registry is rebuilt from the rooms alone.
+    /// cluster has the other seeds found one. With `discards_logs` the registry is rebuilt from the rooms alone.
     pub fn recover_group(&mut self, lost_server_ids: &[ServerId], discards_logs: bool) -> RequestId {
         self.start_operation(lost_server_ids, if discards_logs { Mandate::DiscardLogs } else { Mandate::Recover })
     }
@@ -140,6 +141,11 @@ impl Metadata {
         self.roles.client.answer_survey(version, waits);
     }
 
+    /// The rooms that lack this server's zone do not fit here, so [`Waits::zones`] no longer holds it back.
+    pub fn set_full(&mut self) {
+        self.roles.client.is_full = true;
+    }
+
     /// Moves the leadership and the vote away. See [`Status::is_vote_released`].
     pub fn start_drain(&mut self) {
         self.roles.client.is_draining = true;
@@ -154,6 +160,11 @@ impl Metadata {
         })
     }
 
+    /// Changes whenever [`Self::iter_members`] does.
+    pub fn get_member_version(&self) -> (TableVersion, usize) {
+        (self.context.members.get_version(), self.context.get_identity().forgotten_disks.len())
+    }
+
     pub fn get_status(&self) -> Status {
         let (context, roles) = (&self.context, &self.roles);
         let voter_ids = context.get_view().configuration.iter_voters().map(|voter| voter.server_id);
@@ -162,8 +173,11 @@ impl Metadata {
             disk_id: context.get_identity().disk_id,
             leader_id: roles.client.find_leader(context).map(|leader| leader.server_id),
             voter_ids: std::collections::BTreeSet::from_iter(voter_ids).into_iter().collect(),
+            has_majority_zone: context.get_view().configuration.has_majority_zone(),
             epoch_number: context.get_view().position.epoch.number,
-            is_ready: roles.client.is_ready,
+            lineage_id: context.get_identity().get_lineage_id(),
+            is_ready: context.is_ready,
+            readiness_obstacle: roles.client.readiness_obstacle.clone(),
             is_vote_released: roles.client.is_vote_released,
             is_disk_forgotten: context.is_own_disk_forgotten(),
             registry_size: roles.voter.replica.as_ref().map(|replica| replica.state.registry.get_size()),

@@ -8,9 +8,11 @@ mod decision;
 use std::collections::BTreeSet;
 
 use framelog_protocol::ServerId;
+use rand::Rng;
 
-pub use self::decision::get_recovery_quorum;
-use self::decision::{Answers, Decision, Poll};
+pub(crate) use self::decision::get_recovery_quorum;
+use self::decision::{Answers, Poll};
+pub use self::decision::{Decision, VoterAnswer, decide_recovery};
 use crate::configuration::View;
 use crate::context::Context;
 use crate::host::Destination;
@@ -43,7 +45,11 @@ struct Attempt {
 
 #[derive(Default)]
 pub(crate) struct Recovery {
-    pub mandate: Mandate,
+    mandate: Mandate,
+    /// The lineage that this server has last started under `mandate`. A higher epoch may void it.
+    started_lineage_id: Option<LineageId>,
+    /// The highest epoch that a server has entered or promised without the voters. The group must start a higher one.
+    pub excluded_epoch: Epoch,
     /// `None` while the server has no reason to poll.
     next_poll_us: Option<u64>,
     /// The latest answers, and for each server when its answer came.
@@ -63,18 +69,13 @@ fn get_required_view<'a>(context: &'a Context, voter: &'a Voter) -> &'a View {
 }
 
 /// Returns the later of the log's member table and the local copy.
-fn get_members<'a>(context: &'a Context, logged: Option<&'a MemberTable>) -> &'a MemberTable {
-    let copy = &context.members;
-    logged
-        .filter(|logged| {
-            copy.len() == 0
-                || logged.table_id == copy.table_id && logged.get_version().version >= copy.get_version().version
-        })
-        .unwrap_or(copy)
+fn get_members<'a>(context: &'a Context, voter: &'a Voter) -> &'a MemberTable {
+    let (copy, logged) = (&context.members, voter.replica.as_ref().map(|replica| &replica.state.registry.members));
+    logged.filter(|logged| logged.get_version().version >= copy.get_version().version).unwrap_or(copy)
 }
 
 fn list_members(context: &Context, voter: &Voter, forgotten_disks: &[ForgottenDisk]) -> Vec<ServerId> {
-    let members = get_members(context, voter.replica.as_ref().map(|replica| &replica.state.registry.members));
+    let members = get_members(context, voter);
     let is_forgotten =
         |id: &ServerId| members.get_row(*id).is_some_and(|row| forgotten_disks.contains(&(*id, row.info.disk_id)));
     members.iter_recent_server_ids().filter(|server_id| !is_forgotten(server_id)).collect()
@@ -91,6 +92,24 @@ impl Recovery {
             );
         }
         server_ids
+    }
+
+    pub fn set_mandate(&mut self, mandate: Mandate) {
+        (self.mandate, self.started_lineage_id) = (mandate, None);
+    }
+
+    pub fn is_active(&self) -> bool {
+        self.next_poll_us.is_some() || self.attempt.is_some()
+    }
+
+    pub fn has_mandate(&self) -> bool {
+        self.mandate != Mandate::None
+    }
+
+    /// Returns whether the mandate is to discard the logs, and `view` does not follow from that.
+    pub fn must_discard_logs(&self, view: &View) -> bool {
+        self.mandate == Mandate::DiscardLogs
+            && !view.sweeps.iter().any(|sweep| Some(sweep.lineage_id) == self.started_lineage_id)
     }
 
     pub fn observe_searcher(&mut self, server_id: ServerId) {
@@ -115,8 +134,9 @@ impl Recovery {
         context.send_when_synced(Destination::Server(sender_id), Message::Status(voter.get_status(context, true)));
     }
 
-    pub fn handle_status(&mut self, context: &mut Context, status: VoterStatus) {
+    pub fn handle_status(&mut self, context: &mut Context, mut status: VoterStatus) {
         context.observe_view(&status.view);
+        status.position.take_if(|_| status.view.overlooks(context.get_view()));
         let server_id = status.peer.server_id;
         match &mut self.attempt {
             Some(attempt) if status.promise > attempt.epoch => self.attempt = None,
@@ -134,12 +154,16 @@ impl Recovery {
         self.attempt.take_if(|attempt| {
             attempt.epoch != context.get_identity().promise || attempt.epoch <= context.get_view().position.epoch
         });
-        if !should_poll && self.attempt.is_none() && self.mandate != Mandate::DiscardLogs {
-            *self = Self { mandate: self.mandate, next_attempt_us: self.next_attempt_us, ..Self::default() };
+        if !should_poll && self.attempt.is_none() && !self.must_discard_logs(context.get_view()) {
+            let Self { mandate, started_lineage_id, next_attempt_us, .. } = *self;
+            *self = Self { mandate, started_lineage_id, next_attempt_us, ..Self::default() };
             return;
         }
         self.answer_times_us.retain(|_, answer_us| context.now_us < *answer_us + SILENCE_TIMEOUT_US / 2);
         self.answers.retain(|server_id, _| self.answer_times_us.contains_key(server_id));
+        if context.get_competing_epoch().is_some() && self.is_group_lost(context, voter) {
+            return context.accept_competing_view();
+        }
         if may_coordinate && !voter.is_installing() {
             if self.attempt.is_some() {
                 self.finish_attempt(context, voter)
@@ -152,6 +176,13 @@ impl Recovery {
                 Some(context.draw_deadline_us(if may_coordinate { ELECTION_TIMEOUT_US } else { REPORT_INTERVAL_US }));
             self.send_requests(context, voter);
         }
+    }
+
+    fn is_group_lost(&self, context: &Context, voter: &Voter) -> bool {
+        let (view, forgotten_disks) = (get_required_view(context, voter), &context.get_identity().forgotten_disks);
+        let poll = Poll { view, answers: &self.answers, forgotten_disks };
+        // A zone's reboot loses no log, as far as anybody knows.
+        poll.has_lost_majority() || poll.decide(false) == Decision::Sweep
     }
 
     fn send_requests(&self, context: &mut Context, voter: &Voter) {
@@ -183,10 +214,11 @@ impl Recovery {
     }
 
     /// Returns [`Decision::Wait`] for a sweep until most members have answered. Otherwise a server that has missed its
-    /// removal could take the empty disks of its former peers for the group.
+    /// removal could take the empty disks of its former peers for the group. If its member table is stale too, only the
+    /// current leader can tell it, so a server that has just started waits for that.
     fn decide(&mut self, context: &Context, voter: &Voter, poll: &Poll) -> Decision {
-        let decision = match poll.decide() {
-            Decision::KeepLog if self.mandate == Mandate::DiscardLogs => Decision::Sweep,
+        let decision = match poll.decide(get_members(context, voter).has_three_zones()) {
+            Decision::KeepLog if self.must_discard_logs(poll.view) => Decision::Sweep,
             decision => decision,
         };
         self.needs_members = decision == Decision::Sweep;
@@ -196,7 +228,9 @@ impl Recovery {
             poll.answers.len() > 1
                 && (2 * answer_count > members.len() || members.is_empty() && self.mandate != Mandate::None)
         };
-        if self.needs_members && !has_most_members() { Decision::Wait } else { decision }
+        let is_new_boot =
+            self.mandate == Mandate::None && context.now_us < REPORT_INTERVAL_US + context.config.founding_delay_us;
+        if self.needs_members && (is_new_boot || !has_most_members()) { Decision::Wait } else { decision }
     }
 
     fn start_attempt(&mut self, context: &mut Context, voter: &Voter) {
@@ -218,10 +252,11 @@ impl Recovery {
             )
         };
         let is_best = answers.values().map(get_priority).max() == Some(get_priority(&answers[&own_id]));
-        let is_due = is_best && poll.needs_recovery() || self.mandate == Mandate::DiscardLogs;
+        let needs_recovery = poll.needs_recovery() || self.excluded_epoch > poll.view.position.epoch;
+        let is_due = is_best && needs_recovery || self.must_discard_logs(poll.view);
         self.needs_members = false;
         if is_due && self.decide(context, voter, &poll) != Decision::Wait && context.now_us >= self.next_attempt_us {
-            let max_promise = answers.values().map(|status| status.promise).max().unwrap_or_default();
+            let max_promise = answers.values().map(|status| status.promise).fold(self.excluded_epoch, Epoch::max);
             let epoch = max_promise.draw_successor(&mut context.random);
             context.update_identity(|identity| identity.promise = epoch);
             (self.attempt, self.next_poll_us) =
@@ -232,11 +267,12 @@ impl Recovery {
 
     fn finish_attempt(&mut self, context: &mut Context, voter: &mut Voter) {
         let Some(attempt) = self.attempt.take() else { return };
-        let view = get_required_view(context, voter);
+        let view = &get_required_view(context, voter).clone();
         let poll = Poll { view, answers: &attempt.promises, forgotten_disks: &attempt.forgotten_disks };
-        let replica = voter.replica.as_ref().filter(|_| self.mandate != Mandate::DiscardLogs);
+        let discards_logs = self.must_discard_logs(view);
+        let replica = voter.replica.as_ref().filter(|_| !discards_logs);
         let own_position = replica.map(Replica::get_last_position);
-        if poll.get_best_position() > own_position && self.mandate != Mandate::DiscardLogs {
+        if poll.get_best_position() > own_position && !discards_logs {
             // The server with the better log sees the promises, and takes over.
             return;
         }
@@ -253,18 +289,23 @@ impl Recovery {
             _ => replica.state.registry.clone(),
         };
         let mut registry = replica.map(get_state).unwrap_or_default();
+        let mut sweeps = view.sweeps.clone();
         if decision == Decision::Sweep {
-            let members = get_members(context, Some(&registry.members)).clone();
+            let members = get_members(context, voter).clone();
             registry.start_sweep(LineageId::draw(&mut context.random), &members);
+            sweeps = view.extend_sweeps(registry.get_lineage_id());
+            self.started_lineage_id = Some(registry.get_lineage_id());
             attempt.promises.values().for_each(|status| registry.await_server(status.peer.server_id, status.peer.zone));
+        } else {
+            registry.restart_ids(context.random.random_range(1..1 << 63));
         }
         let index = own_position.map_or(0, |position| position.index) + 1;
         let position = Position { epoch: attempt.epoch, term: Position::FIRST_TERM, index };
         tracing::warn!(epoch_number = attempt.epoch.number, ?decision, "the registry starts a new epoch");
         voter.start_epoch(
             context,
-            Snapshot { header: SnapshotHeader { position, view: View { position, configuration } }, registry },
+            Snapshot { header: SnapshotHeader { position, view: View { position, configuration, sweeps } }, registry },
         );
-        (self.mandate, self.needs_members, self.next_poll_us) = (Mandate::None, false, None);
+        (self.needs_members, self.next_poll_us) = (false, None);
     }
 }

@@ -1,8 +1,10 @@
 //! The replicated state. Applying an entry is deterministic, and takes a time that does not grow with the number of rooms.
 
+mod adoption;
 mod feed;
 mod keys;
 mod membership;
+mod namespaces;
 mod paged_map;
 mod queries;
 mod room_ids;
@@ -11,21 +13,21 @@ mod rows;
 #[cfg(test)]
 mod tests;
 
-use std::cell::Cell;
 use std::ops::Range;
 
 use framelog_protocol::{BootId, RoomId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use self::feed::Feed;
-use self::keys::{KeyHash, Keys};
+use self::keys::{KeyHash, KeyRow, Keys};
+use self::namespaces::Namespaces;
 use self::paged_map::PagedMap;
 use self::room_ids::RoomIds;
 pub(crate) use self::room_ids::{BLOCK_ID_COUNT, BLOCK_LIFETIME_S, get_room_id};
 pub(crate) use self::rows::Chunks;
-use crate::api::{AdoptedRoom, MemberInfo, MemberState, Request, RequestResult, Response, SweepStage};
+use crate::api::{MemberInfo, MemberState, Request, RequestResult, Response, SweepStage};
 use crate::ids::{DiskId, LineageId};
-use crate::members::{MemberTable, TableVersion};
+use crate::members::{MemberRow, MemberTable};
 
 /// The first value of the clock, which leaves 34 years for the ages of imported results.
 const FIRST_CLOCK_MS: u64 = 1000 << 30;
@@ -51,6 +53,7 @@ pub(crate) enum Command {
         server_id: ServerId,
         disk_id: DiskId,
     },
+    AwaitMembers(Vec<MemberRow>),
 }
 
 /// The content of a log entry that is no configuration.
@@ -72,11 +75,10 @@ pub(crate) enum Outcome {
 struct Header {
     /// The time for which the group has had a leader. It never runs fast, so nothing expires early.
     clock_ms: u64,
+    lineage_id: LineageId,
     ids: RoomIds,
     /// The earlier lineages, each with the end of its feed in the log that has survived.
     ancestors: Vec<(LineageId, u64)>,
-    /// The sweep is an import, which awaits every server.
-    is_import: bool,
     /// The member table's version at the latest failure or departure.
     failure_version: u64,
     /// The lost rooms from this id on are still to be compared with the time of the latest `ExpireResults`.
@@ -90,13 +92,16 @@ pub(crate) struct Registry {
     pub members: MemberTable,
     live_rooms: PagedMap<RoomId, Option<KeyHash>>,
     keys: Keys,
+    /// In a sweep: the rooms whose keys are bound to other rooms. Afterwards: those of contested keys.
+    competing_keys: PagedMap<(KeyHash, RoomId), KeyRow>,
+    /// The live rooms that are [`RoomStatus::Uncommitted`](crate::RoomStatus::Uncommitted).
+    uncommitted_rooms: PagedMap<RoomId, ()>,
     feed: Feed,
     /// The time of each loss.
     lost_rooms: PagedMap<RoomId, u32>,
     /// The numbers of the closed ids that could otherwise be registered or adopted again.
     closed_numbers: PagedMap<u64, ()>,
-    /// Whether each stage of the sweep is complete with a version of `members`, so that no request visits them.
-    sweep_verdicts: [Cell<Option<(TableVersion, bool)>>; 2],
+    pub namespaces: Namespaces,
 }
 
 /// The number of rows in each table.
@@ -111,7 +116,7 @@ pub struct RegistrySize {
 
 impl Registry {
     pub fn get_lineage_id(&self) -> LineageId {
-        self.header.ids.lineage_id
+        self.header.lineage_id
     }
 
     pub fn get_failure_version(&self) -> u64 {
@@ -153,11 +158,14 @@ impl Registry {
 
     fn apply_command(&mut self, command: Command) -> Outcome {
         match command {
-            Command::Request { server_id, request } => return Outcome::Answer(self.apply_request(server_id, request)),
+            Command::Request { server_id, request } => {
+                return Outcome::Answer(self.apply_in_namespace(server_id, &request));
+            }
             Command::ReserveIds => return Outcome::Reserved(self.header.ids.reserve_block(self.get_clock_s())),
             Command::RegisterMember(info) => self.register_member(info),
             Command::SetMemberState { server_id, boot_id, state } => self.set_member_state(server_id, boot_id, state),
             Command::ForgetDisk { server_id, disk_id } => self.forget_disk(server_id, disk_id),
+            Command::AwaitMembers(rows) => self.await_members(&rows),
         }
         Outcome::Answer(Ok(Response::Done))
     }
@@ -165,29 +173,27 @@ impl Registry {
     fn apply_request(&mut self, server_id: ServerId, request: Request) -> RequestResult {
         match request {
             Request::RegisterRoom { room_id, key } => return self.register_room(room_id, key.as_ref()),
-            Request::EndRoom { room_id, retention } => {
-                let room = AdoptedRoom {
-                    room_id,
-                    key: None,
-                    has_players: false,
-                    has_leader: false,
-                    retention: Some(retention),
-                };
-                self.adopt_room(&room);
-            }
+            Request::EndRoom { room_id, retention } => self.report_end(room_id, retention),
+            Request::DiscardRoom { room_id, retention } => self.discard_room(room_id, retention),
+            Request::CloseRoomId { room_id } => return Ok(self.close_unregistered_id(room_id)),
             Request::MarkRoomLost { room_id, searched_status, retention_s } => {
                 return Ok(Response::Room(self.mark_room_lost(room_id, searched_status, retention_s)));
             }
+            Request::ReviveRoom { room_id } => return Ok(Response::Room(self.revive_room(room_id))),
             Request::ExpireResults { min_age_s } => self.expire_results(min_age_s),
             Request::ExpectServers(servers) => self.expect_servers(&servers),
             Request::AdoptRoom(room) => self.adopt_room(&room),
+            Request::AdoptLostRoom(room) => self.adopt_lost_room(&room),
+            Request::AdoptUncommittedRoom(room) => self.adopt_uncommitted_room(&room),
             Request::FinishSweep { lineage_id, .. } if lineage_id != self.get_lineage_id() => {}
             Request::FinishSweep { stage: SweepStage::Keys, .. } => self.finish_key_stage(server_id),
             Request::FinishSweep { stage: SweepStage::Results, .. } => self.finish_sweep(server_id),
             Request::BeginCreation { .. }
             | Request::GetRoom { .. }
+            | Request::GetRooms { .. }
             | Request::ListRooms { .. }
             | Request::ReadFeed { .. }
+            | Request::InNamespace { .. }
             | Request::Leave => unreachable!("the leader does not log {request:?}"),
         }
         Ok(Response::Done)

@@ -18,7 +18,10 @@ use crate::log::{ElectionState, Entries, Log, LogEntry, MAX_APPEND_BYTES, Snapsh
 use crate::message::{Leadership, Message, RaftMessage};
 use crate::registry::{CommandBatch, Outcome, Registry};
 use crate::storage::Record;
-use crate::timing::{ELECTION_TICK_COUNT, ELECTION_TIMEOUT_US, HEARTBEAT_TICK_COUNT, SILENCE_TIMEOUT_US, TICK_US};
+use crate::timing::{
+    ELECTION_TICK_COUNT, ELECTION_TIMEOUT_US, HEARTBEAT_TICK_COUNT, REPORT_INTERVAL_US, RETRY_INTERVAL_US,
+    SILENCE_TIMEOUT_US, TICK_US,
+};
 
 /// The appends that answer one report of a gap.
 const MAX_REPEATED_COUNT: usize = 64;
@@ -47,10 +50,11 @@ pub(crate) struct Replica {
     /// The sequence of the batch for which each `Ready` waits, and its number.
     unsynced_readies: VecDeque<(u64, u64)>,
     /// The run from which each server has last sent a message. It may be missing from the applied configuration.
-    heard_runs: BTreeMap<ServerId, RunId>,
+    observed_runs: BTreeMap<ServerId, RunId>,
     append_buffer: AppendBuffer,
     election_tick_count: usize,
     failed_election_count: u32,
+    uncounted_tick_count: u64,
     /// When the replica has last led or heard its leader.
     leader_contact_us: Option<u64>,
 }
@@ -106,10 +110,11 @@ impl Replica {
             state: stored.snapshot,
             progress: Vec::new(),
             unsynced_readies: VecDeque::new(),
-            heard_runs: BTreeMap::new(),
+            observed_runs: BTreeMap::new(),
             append_buffer: AppendBuffer::default(),
             election_tick_count: 0,
             failed_election_count: 0,
+            uncounted_tick_count: 0,
             leader_contact_us: None,
         };
         replica.reset_election_timeout(context);
@@ -166,8 +171,9 @@ impl Replica {
 
     fn find_server(&self, context: &Context, run_id: RunId) -> Option<ServerId> {
         let listed = self.get_configuration().iter_peers().copied().chain([context.get_peer()]);
-        let runs =
-            listed.map(|peer| (peer.server_id, peer.run_id)).chain(self.heard_runs.iter().map(|(id, run)| (*id, *run)));
+        let runs = listed
+            .map(|peer| (peer.server_id, peer.run_id))
+            .chain(self.observed_runs.iter().map(|(id, run)| (*id, *run)));
         runs.into_iter().find(|(_, other)| *other == run_id).map(|(server_id, _)| server_id)
     }
 
@@ -180,7 +186,7 @@ impl Replica {
     pub fn handle_message(&mut self, context: &mut Context, sender_id: ServerId, message: RaftMessage) {
         let sender_run_id = message.sender_run_id;
         let Some(message) = message.into_raft().filter(|_| !self.is_halted(context)) else { return };
-        self.heard_runs.insert(sender_id, sender_run_id);
+        self.observed_runs.insert(sender_id, sender_run_id);
         let mut next_message = self.append_buffer.hold_early_append(&self.node.raft, message);
         while let Some(message) = next_message {
             // An error means a response from a run that was removed.
@@ -234,6 +240,19 @@ impl Replica {
         (self.election_tick_count + 3 * sync_tick_count as usize).min(MAX_ELECTION_TICK_COUNT)
     }
 
+    /// In a large cluster's start, all servers join through the voters at once. A leader that is slow for that reason
+    /// must stay, because each new one makes all of them report again. So only every nth tick counts against it.
+    fn stretch_timeouts(&mut self, context: &Context) {
+        let factor = context.get_min_retry_interval_us().min(REPORT_INTERVAL_US) / RETRY_INTERVAL_US;
+        let raft = &mut self.node.raft;
+        self.uncounted_tick_count += 1;
+        if !context.is_ready && raft.leader_id != raft::INVALID_ID && self.uncounted_tick_count < factor {
+            raft.election_elapsed = raft.election_elapsed.saturating_sub(1);
+        } else {
+            self.uncounted_tick_count = 0;
+        }
+    }
+
     pub fn run_tick(&mut self, context: &mut Context) {
         if self.is_halted(context) {
             return;
@@ -242,6 +261,7 @@ impl Replica {
         self.node.raft.set_randomized_election_timeout(self.get_election_tick_count(context));
         let previous_state = self.node.raft.state;
         let has_acted = self.node.tick();
+        self.stretch_timeouts(context);
         if self.node.raft.state == StateRole::Leader {
             self.leader_contact_us = Some(context.now_us);
             self.reset_election_timeout(context);
@@ -317,7 +337,7 @@ impl Replica {
             for change in list_changes(&header.view.configuration, &configuration) {
                 self.node.apply_conf_change(&change).expect("the leader has proposed a valid change");
             }
-            header.view = View { position: header.position, configuration };
+            (header.view.position, header.view.configuration) = (header.position, configuration);
             let raft = &mut self.node.raft;
             if !raft.promotable() && raft.state != StateRole::Follower {
                 // The library lets a removed leader go on. One can be elected with its removal in its log.
@@ -366,6 +386,20 @@ impl Replica {
 
     pub fn transfer_leadership(&mut self, peer: &Peer) {
         self.node.transfer_leader(peer.run_id.0);
+    }
+
+    /// Steps down, and has the most advanced voter campaign at once. Unlike a transfer, it does not wait until that voter
+    /// has all entries.
+    pub fn resign_leadership(&mut self, context: &mut Context) {
+        let others = self.get_configuration().voters.iter().filter(|voter| voter.run_id.0 != self.node.raft.id);
+        if let Some(&successor) = others.max_by_key(|voter| self.get_matched_index(voter)) {
+            let raft = &mut self.node.raft;
+            raft.send_timeout_now(successor.run_id.0);
+            raft.become_follower(raft.term, raft::INVALID_ID);
+            // With the longest log it would win the next election.
+            self.election_tick_count = 4 * ELECTION_TICK_COUNT;
+            self.process_ready(context);
+        }
     }
 
     /// Returns the last index that `peer` is known to have on disk.

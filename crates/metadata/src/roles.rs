@@ -11,9 +11,9 @@ use crate::founding::Founding;
 use crate::host::{Destination, Output};
 use crate::leader::Leader;
 use crate::message::{Leadership, Message, Sender};
-use crate::operation::{Operation, Step};
+use crate::operation::{Operation, Step, Witness};
 use crate::recovery::{Mandate, Recovery};
-use crate::timing::{ELECTION_TIMEOUT_US, TICK_US};
+use crate::timing::{ELECTION_TIMEOUT_US, MAX_IDLE_US, RETRY_INTERVAL_US, TICK_US};
 use crate::voter::Voter;
 
 #[derive(Default)]
@@ -24,7 +24,8 @@ pub(crate) struct Roles {
     pub leader: Option<Leader>,
     pub recovery: Recovery,
     pub operation: Option<Operation>,
-    pub next_tick_us: u64,
+    witness: Witness,
+    next_tick_us: u64,
     /// When the server last had no reason to poll the voters.
     leader_known_us: u64,
 }
@@ -70,9 +71,11 @@ impl Roles {
         sender: Sender,
         message: Message,
     ) {
-        let (sender_id, identity) = (sender.server_id, context.get_identity());
-        self.operation.iter_mut().for_each(|operation| operation.observe_sender(sender_id));
+        let sender_id = sender.server_id;
+        self.witness.observe_server(context, sender_id);
+        let identity = context.get_identity();
         let is_same_cluster = sender.cluster_id.is_some() && sender.cluster_id == identity.get_cluster_id();
+        self.operation.iter_mut().for_each(|operation| operation.observe_server(sender_id, is_same_cluster));
         if context.is_own_disk_forgotten() {
             return;
         } else if is_same_cluster && identity.is_forgotten(sender_id, sender.disk_id) {
@@ -98,6 +101,7 @@ impl Roles {
 
     fn handle_member_message(&mut self, context: &mut Context, sender: Sender, message: Message) {
         let sender_id = sender.server_id;
+        self.leader.iter_mut().for_each(|leader| leader.size_probes.record_message(sender_id, &message));
         let service = self.leader.as_mut().filter(|leader| leader.is_serving()).zip(self.voter.replica.as_ref());
         match (message, service) {
             (Message::Report(report), Some((leader, replica))) => {
@@ -107,13 +111,20 @@ impl Roles {
                 }
                 leader.handle_report(context, replica, sender, report);
             }
-            (Message::Requests(requests), Some((leader, replica))) => {
-                leader.handle_requests(context, replica, sender, requests)
+            (Message::Requests { has_reported_rooms, requests }, Some((leader, replica))) => {
+                leader.handle_requests(context, replica, sender, has_reported_rooms, requests)
             }
-            (Message::FindLeader | Message::Report(_) | Message::Requests(_), _) => self.send_hint(context, sender_id),
+            (Message::FindLeader | Message::Report(_) | Message::Requests { .. }, _) => {
+                self.send_hint(context, sender_id)
+            }
             (Message::Hint { view, leader }, _) => {
                 context.observe_view(&view);
-                leader.into_iter().for_each(|leader| self.client.handle_hint(context.now_us, sender_id, leader));
+                if context.get_view().sweeps != view.sweeps && context.get_view().is_later_than(&view) {
+                    // The sender may be in a group that a sweep has overlooked.
+                    self.send_hint(context, sender_id);
+                }
+                let leader = leader.filter(|leader| leader.epoch <= context.get_view().position.epoch);
+                leader.into_iter().for_each(|leader| self.client.handle_hint(context, sender_id, leader));
                 self.client.request_members(context, sender_id);
             }
             (Message::ReportReply(reply), _) => self.client.handle_report_reply(context, reply),
@@ -152,6 +163,27 @@ impl Roles {
             (Message::ForgetStored(disks), _) => {
                 self.operation.iter_mut().for_each(|operation| operation.handle_confirmation(sender_id, &disks));
             }
+            (Message::Probe { origin_id, server_ids }, _) => {
+                let leader_id = self.find_leader(context).map(|leader| leader.server_id);
+                self.witness.handle_probe(context, (origin_id, sender_id), server_ids, leader_id);
+                // A server without a log notices the loss of its leader only seconds later.
+                let has_leader = leader_id.is_some() && self.voter.replica.is_some();
+                context.send_message(sender_id, Message::ProbeReply { view: context.get_view().clone(), has_leader });
+            }
+            (Message::ProbeReply { view, has_leader }, _) => {
+                context.observe_view(&view);
+                self.operation.iter_mut().for_each(|operation| operation.handle_probe_reply(sender_id, has_leader));
+            }
+            (Message::Objection { server_id, is_relayed }, _) => {
+                self.operation.iter_mut().for_each(|operation| operation.observe_server(server_id, false));
+                if !is_relayed {
+                    self.witness.relay_liveness_report(context, server_id);
+                }
+            }
+            (Message::SizeProbe { is_reply: false, padding }, _) => {
+                context.send_message(sender_id, Message::SizeProbe { is_reply: true, padding })
+            }
+            (Message::SizeProbe { is_reply: true, .. }, _) => {}
             (Message::Greeting(_), _) => unreachable!("`handle_message` takes greetings"),
         }
     }
@@ -171,31 +203,56 @@ impl Roles {
         let (has_client_leader, own_id) = (self.client.find_leader(context).is_some(), context.config.server_id);
         let has_leader =
             self.voter.replica.as_ref().map_or(has_client_leader, |replica| replica.find_leader(context).is_some());
+        let max_promise = self.leader.as_ref().map(Leader::get_max_promise);
+        self.recovery.excluded_epoch = max_promise.max(context.get_competing_epoch()).unwrap_or_default();
         let has_excluded_server =
-            self.leader.as_ref().is_some_and(|leader| leader.get_max_promise() > leader.leadership.epoch);
+            self.leader.as_ref().is_some_and(|leader| self.recovery.excluded_epoch > leader.leadership.epoch);
         if has_leader && !has_excluded_server {
             self.leader_known_us = context.now_us;
         }
         let is_involved = self.voter.replica.is_some() || context.get_view().configuration.has_voter_on(own_id);
-        let may_coordinate = is_involved || self.recovery.mandate != Mandate::None;
-        // Other servers poll only to name the missing voters in the errors of their requests.
-        let should_poll = (may_coordinate || self.client.requests.has_deadline())
-            && context.now_us >= self.leader_known_us + ELECTION_TIMEOUT_US;
+        let may_coordinate = is_involved || self.recovery.has_mandate();
+        // Other servers poll only to name the missing voters in the errors of their requests, or to judge a rival view.
+        let should_poll =
+            (may_coordinate || context.get_competing_epoch().is_some() || self.client.requests.has_deadline())
+                && context.now_us >= self.leader_known_us + ELECTION_TIMEOUT_US;
         self.recovery.run_tick(context, &mut self.voter, should_poll, may_coordinate);
     }
 
     fn run_operation(&mut self, context: &mut Context) {
         let Some(operation) = &mut self.operation else { return };
-        let leader = self.client.find_leader(context);
-        let result = match operation.run_tick(context, leader.map(|leader| leader.epoch)) {
+        let is_recovered =
+            self.client.find_leader(context).is_some() && !self.recovery.must_discard_logs(context.get_view());
+        let result = match operation.run_tick(context, is_recovered) {
             Step::Wait => return,
-            Step::FoundCluster => return self.founding.force_founding(context, &mut self.voter),
-            Step::SetMandate(mandate) => return self.recovery.mandate = mandate,
-            Step::Fail => Err(explain_failure(context, false, &self.recovery, &self.voter)),
+            Step::FoundCluster => {
+                self.founding.lost_server_ids.clone_from(&operation.server_ids);
+                return self.founding.resolve_competing_records(context);
+            }
+            Step::SetMandate(mandate) => return self.recovery.set_mandate(mandate),
+            Step::Fail => Err(operation.extend_error(explain_failure(context, false, &self.recovery, &self.voter))),
             Step::Finish(result) => result,
         };
         context.outputs.push(Output::Response { request_id: operation.request_id, result });
-        (self.operation, self.recovery.mandate) = (None, Mandate::None);
+        self.operation = None;
+        self.founding.lost_server_ids.clear();
+        self.recovery.set_mandate(Mandate::None);
+    }
+
+    /// In a large cluster, whose servers may share few cores, one without a part in the group skips the ticks that have no work.
+    pub fn get_tick_deadline_us(&self, context: &Context) -> u64 {
+        let is_involved = self.voter.replica.is_some()
+            || self.voter.has_task()
+            || self.operation.is_some()
+            || self.recovery.is_active()
+            || context.get_competing_epoch().is_some()
+            || context.get_view().configuration.has_voter_on(context.config.server_id);
+        if is_involved || context.get_min_retry_interval_us() <= RETRY_INTERVAL_US {
+            return self.next_tick_us;
+        }
+        let greeting_us = self.founding.get_deadline_us(context, self.client.find_leader(context).is_none());
+        let deadline_us = greeting_us.min(self.client.get_deadline_us(context));
+        deadline_us.clamp(self.next_tick_us, self.next_tick_us + MAX_IDLE_US)
     }
 
     pub fn poll(&mut self, context: &mut Context) {
@@ -224,6 +281,7 @@ impl Roles {
         self.client.poll(context, has_ticked);
         if let Some((leader, replica)) = self.leader.as_mut().zip(self.voter.replica.as_mut()) {
             leader.poll(context, replica, has_ticked);
+            self.follow_replica(context);
         }
     }
 }

@@ -3,6 +3,8 @@
 use framelog_marker::DiskProof;
 use framelog_protocol::{BootId, ServerId};
 use raft::eraftpb::{self, MessageType};
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
 
 use crate::codec::encode_value;
 use crate::configuration::{Configuration, Peer, View};
@@ -24,7 +26,7 @@ fn build_peer(id: u32) -> Peer {
 fn build_header(term: u64, index: u64, voter_ids: [u32; 3]) -> SnapshotHeader {
     let position = Position { epoch: Epoch::FIRST, term, index };
     let configuration = Configuration::from_voters(voter_ids.map(build_peer).into());
-    SnapshotHeader { position, view: View { position, configuration } }
+    SnapshotHeader { position, view: View { position, configuration, sweeps: Vec::new() } }
 }
 
 fn build_registry() -> Registry {
@@ -48,8 +50,12 @@ fn open_metadata(batches: &[Batch]) -> Metadata {
     for batch in batches.iter().filter(|batch| batch.sequence >= first_sequence) {
         stored.restore_batch(batch.sequence, &batch.bytes).unwrap();
     }
-    let config = Config { min_log_bytes: 2000, ..Config::new(ServerId(1), Default::default(), BootId(2), 1) };
-    Metadata::open(0, config, stored, DiskProof { verified_boot_count: 2, is_outdated: false })
+    let config = Config {
+        min_log_bytes: 2000,
+        founding_delay_us: 0,
+        ..Config::new(ServerId(1), Default::default(), BootId(2), 1)
+    };
+    Metadata::open(0, config, stored, DiskProof { verified_boot_count: 2, ..DiskProof::UNVERIFIED })
 }
 
 impl Script {
@@ -61,9 +67,12 @@ impl Script {
             boot_ids: vec![BootId(1)],
             is_outdated: false,
             affiliation: Affiliation::Active(ClusterId(1)),
+            founding_round: 0,
             promise: Epoch::FIRST,
             view: header.view.clone(),
             forgotten_disks: Vec::new(),
+            omitted_members: Vec::new(),
+            has_reported_rooms: false,
         }));
         writer.write_record(&Record::CheckpointStart(header));
         build_registry().into_chunks().for_each(|chunk| writer.write_record(&Record::CheckpointChunk(chunk)));
@@ -155,7 +164,10 @@ impl Script {
     fn request_promise(&mut self) {
         self.deliver_message(
             3,
-            Message::Prepare { epoch: Epoch::FIRST.get_min_successor(), forgotten_disks: Vec::new() },
+            Message::Prepare {
+                epoch: Epoch::FIRST.draw_successor(&mut SmallRng::seed_from_u64(1)),
+                forgotten_disks: Vec::new(),
+            },
         );
     }
 

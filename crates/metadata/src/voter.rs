@@ -45,6 +45,10 @@ impl Voter {
         matches!(self.task, Some(Task::EpochStart(..) | Task::Download(_)))
     }
 
+    pub fn has_task(&self) -> bool {
+        self.task.is_some()
+    }
+
     pub fn has_immediate_work(&self, context: &Context) -> bool {
         matches!(self.task, Some(Task::EpochStart(..))) && has_write_capacity(context)
     }
@@ -104,7 +108,7 @@ impl Voter {
     fn install_snapshot(&mut self, context: &mut Context, snapshot: Snapshot, checkpoint: OpenCheckpoint) {
         self.task = None;
         let position = snapshot.header.position;
-        if !self.needs_snapshot(context, position) {
+        if snapshot.header.view.overlooks(context.get_view()) || !self.needs_snapshot(context, position) {
             return;
         }
         let previous =
@@ -144,7 +148,12 @@ impl Voter {
         let (view, peer) = (context.get_view(), context.get_peer());
         // A recovery may have made the log, and its configuration, later than any committed one.
         let is_superseded = !replica.get_view().is_later_than(view);
-        if is_superseded && !view.configuration.has_peer_on(peer.server_id) {
+        let is_void = if is_superseded {
+            !view.configuration.has_peer_on(peer.server_id)
+        } else {
+            replica.get_view().overlooks(view)
+        };
+        if is_void {
             self.delete_log(context);
         } else if context.get_identity().is_outdated && replica.get_configuration().voters.contains(&peer) {
             context.update_identity(|identity| identity.is_outdated = false);

@@ -9,6 +9,8 @@ use crate::udp::set_socket_option;
 
 /// About 50 ms of traffic at full load, counted with the kernel's overhead per datagram.
 const SOCKET_BUFFER_BYTES: usize = 8 << 20;
+/// The kernel doubles the requested size, and charges a small datagram about twice this.
+const BUFFER_BYTES_PER_DATAGRAM: usize = 512;
 
 /// The socket does not block, and on the unspecified IPv6 address accepts IPv4 whatever `net.ipv6.bindv6only` says.
 fn create_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
@@ -19,12 +21,18 @@ fn create_socket(address: SocketAddr, socket_type: Type) -> io::Result<Socket> {
     Ok(socket)
 }
 
+/// Sizes the receive buffer for `datagram_count` small datagrams, or fully with `None`.
+pub(crate) fn set_receive_buffer(socket: &Socket, datagram_count: Option<usize>) -> io::Result<()> {
+    let byte_count =
+        datagram_count.map_or(usize::MAX, |count| count * BUFFER_BYTES_PER_DATAGRAM).min(SOCKET_BUFFER_BYTES);
+    // The forcing options exceed net.core.rmem_max and wmem_max, but need CAP_NET_ADMIN.
+    set_socket_option(socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, &(byte_count as i32))
+        .or_else(|_| socket.set_recv_buffer_size(byte_count))
+}
+
 pub fn bind_udp_socket(address: SocketAddr) -> io::Result<UdpSocket> {
     let socket = create_socket(address, Type::DGRAM)?;
-    // The forcing options exceed net.core.rmem_max and wmem_max, but need CAP_NET_ADMIN.
-    if set_socket_option(&socket, libc::SOL_SOCKET, libc::SO_RCVBUFFORCE, &(SOCKET_BUFFER_BYTES as i32)).is_err() {
-        socket.set_recv_buffer_size(SOCKET_BUFFER_BYTES)?;
-    }
+    set_receive_buffer(&socket, None)?;
     if set_socket_option(&socket, libc::SOL_SOCKET, libc::SO_SNDBUFFORCE, &(SOCKET_BUFFER_BYTES as i32)).is_err() {
         socket.set_send_buffer_size(SOCKET_BUFFER_BYTES)?;
     }

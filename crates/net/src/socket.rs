@@ -19,6 +19,12 @@ pub trait DatagramSocket: Send {
     /// Sends every datagram and returns how many were dropped locally, for example for lack of a route or buffer.
     fn send(&mut self, datagrams: &DatagramQueue) -> usize;
 
+    /// Moves the packets of the driver's queue that this socket polls, if any, to their sockets. `receive` does so too.
+    fn poll_receive_queue(&mut self) {}
+
+    /// Makes the socket drop arrivals while about `datagram_count` datagrams wait. `None` restores its full buffer.
+    fn limit_receive_queue(&mut self, _datagram_count: Option<usize>) {}
+
     fn get_local_address(&self) -> SocketAddr;
 
     /// Returns the descriptors that become readable when a datagram arrives.

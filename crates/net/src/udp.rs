@@ -3,11 +3,14 @@
 
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, SocketAddrV6};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::time::{Duration, Instant};
 use std::{io, mem, ptr};
 
 use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
 use socket2::Socket;
 
+use crate::bind::set_receive_buffer;
+use crate::polling::{IDLE_POLL_INTERVAL, enable_busy_polling, find_interrupt_delay};
 use crate::reply_source::ReplySources;
 use crate::{DatagramSocket, RECEIVE_BATCH_SIZE, bind_udp_socket};
 
@@ -99,6 +102,7 @@ pub struct BatchedUdpSocket {
     receive_buffers: Vec<[u8; MAX_DATAGRAM_BYTES]>,
     send_messages: Box<MessageArray<SEND_BATCH_SIZE>>,
     reply_sources: Option<ReplySources>,
+    is_polling: bool,
 }
 
 impl BatchedUdpSocket {
@@ -121,6 +125,7 @@ impl BatchedUdpSocket {
             receive_buffers,
             send_messages: MessageArray::allocate(),
             reply_sources: None,
+            is_polling: false,
         })
     }
 
@@ -135,6 +140,29 @@ impl BatchedUdpSocket {
             self.reply_sources = Some(ReplySources::new(&mut self.receive_messages.headers));
         }
         Ok(())
+    }
+
+    /// Makes each read poll the receive queue of the socket's first datagram, if the interface defers its interrupts.
+    /// Returns for how long it does. Fails without `CAP_NET_ADMIN`.
+    pub fn enable_queue_polling(&mut self) -> io::Result<Option<Duration>> {
+        let Some(interrupt_delay) = find_interrupt_delay(self.local_address.ip()) else { return Ok(None) };
+        enable_busy_polling(&self.socket)?;
+        self.is_polling = true;
+        Ok(Some(interrupt_delay))
+    }
+
+    /// Returns whether [`Self::enable_queue_polling`] has taken effect.
+    pub fn is_polling(&self) -> bool {
+        self.is_polling
+    }
+
+    /// Returns a polling socket on the same address that has no receive queue yet. Waiting datagrams are lost.
+    pub(crate) fn reset_receive_queue(self) -> io::Result<Self> {
+        let address = self.local_address;
+        drop(self);
+        let mut socket = Self::bind(address)?;
+        socket.enable_queue_polling()?;
+        Ok(socket)
     }
 
     /// Returns the capacity that the kernel granted, which `net.core.rmem_max` limits.
@@ -205,12 +233,28 @@ impl DatagramSocket for BatchedUdpSocket {
         dropped_count + self.send_prepared_messages(message_count)
     }
 
+    fn poll_receive_queue(&mut self) {
+        if self.is_polling {
+            // The poll precedes the error of an empty socket.
+            _ = self.socket.peek(&mut []);
+        }
+    }
+
+    fn limit_receive_queue(&mut self, datagram_count: Option<usize>) {
+        // The same call has succeeded in `bind_udp_socket`, and the kernel clamps any size.
+        _ = set_receive_buffer(&self.socket, datagram_count);
+    }
+
     fn get_local_address(&self) -> SocketAddr {
         self.local_address
     }
 
     fn get_poll_descriptors(&self) -> Vec<BorrowedFd<'_>> {
         vec![self.socket.as_fd()]
+    }
+
+    fn get_next_deadline(&self) -> Option<Instant> {
+        self.is_polling.then(|| Instant::now() + IDLE_POLL_INTERVAL)
     }
 }
 

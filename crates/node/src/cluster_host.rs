@@ -1,13 +1,14 @@
 //! The node as its control plane sees it.
 
 use std::net::SocketAddr;
+use std::ops::Range;
 
 use framelog_cluster::{LocalRoom, StuckReplica};
 use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_peer::PeerMessage;
 use framelog_protocol::{
-    BootId, Control, ControlError, Creation, Entry, Grant, History, Member, MemberId, RoomId, RoomSettings,
-    ServerAddress,
+    BootId, Control, ControlError, Creation, EndReason, Entry, Grant, History, LinkId, Member, MemberId, RoomId,
+    RoomSettings, ServerAddress,
 };
 use framelog_replica_manager::describe_stuck_replica;
 use framelog_replication::Replica;
@@ -16,9 +17,6 @@ use framelog_room_store::HistoryStore;
 
 use crate::context::Context;
 use crate::room_table::RoomTable;
-
-/// A room that has had no leader for longer is not just changing it.
-const MAX_ELECTION_US: u64 = 500_000;
 
 pub(crate) struct ClusterHost<'a> {
     pub context: &'a mut Context,
@@ -34,6 +32,10 @@ impl framelog_cluster::Host for ClusterHost<'_> {
             boot_id,
             PeerMessage::Cluster(message),
         );
+    }
+
+    fn send_handshake(&mut self, peer_address: SocketAddr, message: &[u8]) {
+        self.context.transport.send_handshake(peer_address, LinkId::default(), message);
     }
 
     fn create_room(&mut self, room_id: RoomId, members: [Member; 3], creation: &Creation) {
@@ -63,12 +65,21 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         })
     }
 
-    fn find_rooms(&self, idempotency_hash: u128) -> Vec<RoomId> {
-        self.rooms
-            .iter()
-            .filter(|slot| find_idempotency_hash(&slot.room) == Some(idempotency_hash))
-            .map(|slot| slot.room_id)
-            .collect()
+    fn list_replicas(&self) -> Vec<RoomId> {
+        self.rooms.iter().map(|slot| slot.room_id).collect()
+    }
+
+    fn get_first_entry(&self, room_id: RoomId) -> Option<(Creation, Vec<Member>)> {
+        let room = self.rooms.find_room(room_id)?;
+        let log = room.get_replica().get_log();
+        let creation = match room.get_history() {
+            Some(history) => history.get_creation().clone(),
+            None => History::from_first_entry(log.get_payloads(0, log.get_length().min(1)).next()?)
+                .ok()?
+                .get_creation()
+                .clone(),
+        };
+        Some((creation, room.get_replica().get_members().copied().collect()))
     }
 
     fn has_replica(&self, room_id: RoomId) -> bool {
@@ -83,24 +94,21 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         self.rooms.list_uncommitted_rooms()
     }
 
-    fn list_stalled_rooms(&self) -> Vec<(RoomId, u128)> {
-        let is_stalled = |room: &Room| {
-            let is_overdue =
-                |since_us| room.get_history().is_none() || self.context.now_us >= since_us + MAX_ELECTION_US;
-            room.get_leaderless_since_us().is_some_and(is_overdue)
-        };
-        let slots = self.rooms.iter().filter(|slot| slot.room.get_ended_us().is_none() && is_stalled(&slot.room));
-        slots.filter_map(|slot| Some((slot.room_id, find_idempotency_hash(&slot.room)?))).collect()
-    }
-
-    fn end_room(&mut self, room_id: RoomId) {
-        self.rooms.apply_event(room_id, self.context, |room, host| room.end(host));
+    fn end_room(&mut self, room_id: RoomId, reason: EndReason) {
+        self.rooms.apply_event(room_id, self.context, |room, host| room.end(reason, host));
     }
 
     fn control_room(&mut self, room_id: RoomId, control: &Control) -> Result<Option<u32>, ControlError> {
+        let now_us = self.context.now_us;
         self.rooms
-            .apply_event(room_id, self.context, |room, host| room.handle_control(control, host))
+            .apply_event(room_id, self.context, |room, host| room.handle_control(now_us, control, host))
             .unwrap_or(Ok(None))
+    }
+
+    fn read_visible_entries(&mut self, room_id: RoomId, indices: Range<u32>, delay_ms: u32) -> Option<(u32, Vec<u8>)> {
+        let now_us = self.context.now_us;
+        self.rooms
+            .apply_event(room_id, self.context, |room, host| room.read_visible_entries(now_us, indices, delay_ms, host))
     }
 
     fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream> {
@@ -128,7 +136,8 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         settings: &RoomSettings,
         addresses: &[ServerAddress],
     ) -> String {
-        let token = self.context.key_ring.issue_token(room_id, grant, *settings, addresses.iter().copied());
+        let mut token = self.context.key_ring.issue_token(room_id, grant, *settings, addresses.iter().copied());
+        token.gateway_ports = self.context.gateway_ports;
         token.with_bootstrap_address(self.context.bootstrap_address.as_ref()).to_string()
     }
 }
@@ -140,16 +149,5 @@ impl framelog_cluster::PlacementHost for ClusterHost<'_> {
 
     fn can_accept_rooms(&self) -> bool {
         self.context.health.can_accept_rooms(self.context.now_us)
-    }
-}
-
-fn find_idempotency_hash(room: &Room) -> Option<u128> {
-    match room.get_history() {
-        Some(history) => Some(history.get_creation().idempotency_hash),
-        None => {
-            let log = room.get_replica().get_log();
-            let history = History::from_first_entry(log.get_payloads(0, log.get_length().min(1)).next()?).ok()?;
-            Some(history.get_creation().idempotency_hash)
-        }
     }
 }

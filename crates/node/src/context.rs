@@ -4,19 +4,21 @@ mod append_batches;
 mod client_queue;
 
 use framelog_file_queue::FileQueue;
-use framelog_peer::{FailureDetector, Health, PeerMessage, PeerTransport};
+use framelog_peer::{FailureDetector, Health, Peer, PeerMessage, PeerTransport};
 use framelog_protocol::{
-    BootId, BootstrapAddress, DatagramQueue, GatewayHeader, KeyRing, Member, MemberId, Receipt, RoomId,
+    BootId, BootstrapAddress, DatagramQueue, GatewayHeader, GatewayPorts, KeyRing, Member, MemberId, NodeId, Receipt,
+    RoomId, ServerId,
 };
 use framelog_replica_manager::{NodeView, RepairMessage};
-use framelog_replication::{Replica, ShortAppend};
+use framelog_replication::{MACHINE_PAUSE_TIMEOUT_US, Replica, ShortAppend};
 use framelog_room::{RoomCounters, SnapshotMemory, TrafficClass, TrafficContent};
-use framelog_room_store::{HistoryStore, WalBatches};
+use framelog_room_store::{HistoryStore, ShortIdProof, WalBatches};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::append_batches::AppendBatches;
 use self::client_queue::ClientQueue;
+use crate::degradation::{Degradation, LinkCongestion, WindowLoad};
 use crate::fair_budget::FairBudget;
 use crate::outage_detector::OutageDetector;
 use crate::room_table::{RoomTable, SlotIndex};
@@ -27,17 +29,26 @@ use crate::{NodeConfig, NodeCounters};
 // Background traffic is limited in proportion to the node's capacity, each kind to about a tenth of its CPU.
 const REPLICA_CATCH_UP_BYTES_PER_ROOM_S: u64 = 50_000;
 const BACKGROUND_DATAGRAMS_PER_ROOM_S: u64 = 50;
+/// Under 3% of the datagrams of a led room.
+const PINGS_PER_ROOM_S: u64 = 10;
 const MIN_BUDGET_ROOM_COUNT: u64 = 100;
 /// A restart voids every connection at once. This covers a full node's: three replicas of four players per led room.
 const NOTICE_BURST_US: u64 = 250_000;
+/// A peer that is suspected for this long has failed, and is not just paused.
+const LASTING_SUSPICION_US: u64 = 500_000;
 
 pub(crate) struct Context {
     /// The time of the call in progress.
     pub now_us: u64,
-    /// See [`framelog_replication::Host::has_heard_of_cluster`].
+    /// See [`framelog_replication::Host::has_discovered_cluster`].
     pub has_rejoined_cluster: bool,
+    /// See [`framelog_replication::Host::is_forgotten`].
+    pub forgotten_server_ids: Vec<ServerId>,
+    /// The wall clock at a `now_us` of 0.
+    pub clock_origin_unix_ms: i64,
     pub key_ring: KeyRing,
     pub bootstrap_address: Option<BootstrapAddress>,
+    pub gateway_ports: Option<GatewayPorts>,
     /// A cryptographic generator: it draws handshake nonces.
     pub random: StdRng,
     pub transport: PeerTransport,
@@ -50,6 +61,8 @@ pub(crate) struct Context {
     pub entry_requests: Vec<(RoomId, u32)>,
     pub tick_phases: TickPhases,
     pub client_datagrams: DatagramQueue,
+    /// The datagrams that this turn will send, if so many are queued.
+    pub delivery_quota: usize,
     pub client_queue: ClientQueue,
     /// See [`framelog_room::Host::get_gateway_header`].
     pub gateway_header: Option<GatewayHeader>,
@@ -62,6 +75,11 @@ pub(crate) struct Context {
     snapshot_memory: SnapshotMemory,
     spectator_budget: FairBudget<(RoomId, TrafficContent)>,
     notice_budget: TokenBucket,
+    /// Apart from the notices, which reconnects need after a restart.
+    ping_budget: TokenBucket,
+    handshake_budget: FairBudget<RoomId>,
+    pub degradation: Degradation,
+    has_lasting_suspicion: bool,
     outage_detector: OutageDetector,
 }
 
@@ -78,8 +96,11 @@ impl Context {
         Self {
             now_us,
             has_rejoined_cluster: false,
+            forgotten_server_ids: Vec::new(),
+            clock_origin_unix_ms: config.cluster.clock_origin_unix_ms,
             key_ring: config.key_ring.clone(),
             bootstrap_address: config.cluster.bootstrap_address.clone(),
+            gateway_ports: config.cluster.gateway_ports,
             transport,
             random,
             batches: AppendBatches::default(),
@@ -90,6 +111,7 @@ impl Context {
             entry_requests: Vec::new(),
             tick_phases: TickPhases::default(),
             client_datagrams: DatagramQueue::default(),
+            delivery_quota: 0,
             client_queue: ClientQueue::default(),
             gateway_header: None,
             counters: NodeCounters::default(),
@@ -99,6 +121,10 @@ impl Context {
             snapshot_memory: SnapshotMemory::default(),
             client_catch_up_budget: FairBudget::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
             notice_budget: TokenBucket::with_burst(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S, NOTICE_BURST_US),
+            ping_budget: TokenBucket::with_burst(room_count * PINGS_PER_ROOM_S, NOTICE_BURST_US),
+            handshake_budget: FairBudget::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
+            degradation: Degradation::default(),
+            has_lasting_suspicion: false,
             outage_detector: OutageDetector::default(),
             spectator_budget: FairBudget::new(room_count * BACKGROUND_DATAGRAMS_PER_ROOM_S),
         }
@@ -111,7 +137,40 @@ impl Context {
 
     /// Returns whether one more unauthenticated datagram may be answered now.
     pub fn take_notice_budget(&mut self) -> bool {
-        self.notice_budget.take(self.now_us, 1)
+        self.notice_budget.take(self.now_us, self.degradation.get_token_cost())
+    }
+
+    pub fn take_ping_budget(&mut self) -> bool {
+        self.ping_budget.take(self.now_us, self.degradation.get_token_cost())
+    }
+
+    /// Returns whether one more hello for `room_id` may be welcomed now. Unless the node is overloaded all are, because a
+    /// restart needs thousands of handshakes at once.
+    pub fn take_handshake_budget(&mut self, room_id: RoomId) -> bool {
+        !self.degradation.is_severe()
+            || self.handshake_budget.take_tokens(self.now_us, room_id, self.degradation.get_token_cost())
+    }
+
+    /// Takes in the `load` of the event loop's latest window.
+    pub fn record_window(&mut self, load: WindowLoad) {
+        let peers = self.detector.get_peers().filter(|peer| peer.is_monitored(self.now_us));
+        let local_server_id = self.get_local().id.node_id.server_id;
+        let is_live_and_remote = |peer: &&Peer| {
+            peer.has_echoed && peer.suspected_since_us.is_none() && peer.member.id.node_id.server_id != local_server_id
+        };
+        let get_congestion = |peer: &Peer| match self.transport.is_lossy(peer.member.peer_address) {
+            true => LinkCongestion::Loss,
+            false if peer.has_link_queue() => LinkCongestion::Queue,
+            false => LinkCongestion::None,
+        };
+        let congestion = peers.clone().filter(is_live_and_remote).map(get_congestion).min().unwrap_or_default();
+        let first_suspicion_us = peers.filter_map(|peer| peer.suspected_since_us).min();
+        self.has_lasting_suspicion =
+            first_suspicion_us.is_some_and(|since_us| self.now_us >= since_us + LASTING_SUSPICION_US);
+        self.degradation.record_window(load, self.client_queue.get_delay_us(self.now_us), congestion);
+        if self.health.is_pausing_with_local_players(self.now_us) {
+            self.degradation.apply_pause_level();
+        }
     }
 
     #[inline]
@@ -143,7 +202,7 @@ impl Context {
 
     #[inline]
     pub fn get_host(&mut self, room_id: RoomId) -> RoomHost<'_> {
-        RoomHost { context: self, room_id, slot_index: None }
+        RoomHost { context: self, room_id, slot_index: None, short_id_proof: None }
     }
 }
 
@@ -152,6 +211,14 @@ pub(crate) struct RoomHost<'a> {
     room_id: RoomId,
     /// Without it, the room sends only full appends.
     pub slot_index: Option<SlotIndex>,
+    short_id_proof: Option<&'a mut ShortIdProof>,
+}
+
+impl<'a> RoomHost<'a> {
+    #[inline]
+    pub fn with_short_id_proof(self, proof: &'a mut ShortIdProof) -> Self {
+        Self { short_id_proof: Some(proof), ..self }
+    }
 }
 
 impl framelog_replication::Host for RoomHost<'_> {
@@ -168,7 +235,9 @@ impl framelog_replication::Host for RoomHost<'_> {
 
     #[inline]
     fn write_record(&mut self, record: &[u8]) -> u64 {
-        self.context.wal.write_record(self.room_id, record)
+        let mut empty_proof = ShortIdProof::default();
+        let proof = self.short_id_proof.as_deref_mut().unwrap_or(&mut empty_proof);
+        self.context.wal.write_record_with_proof(self.room_id, proof, record)
     }
 
     #[inline]
@@ -188,8 +257,16 @@ impl framelog_replication::Host for RoomHost<'_> {
         self.context.wal.get_proof().is_outdated
     }
 
-    fn has_heard_of_cluster(&self) -> bool {
+    fn is_disk_diverged(&self) -> bool {
+        self.context.wal.get_proof().is_diverged
+    }
+
+    fn has_discovered_cluster(&self) -> bool {
         self.context.has_rejoined_cluster
+    }
+
+    fn is_forgotten(&self, node_id: NodeId) -> bool {
+        self.context.forgotten_server_ids.contains(&node_id.server_id)
     }
 
     fn get_logical_time(&self, member: &Member) -> u64 {
@@ -204,6 +281,11 @@ impl framelog_replication::Host for RoomHost<'_> {
         self.context.detector.is_suspected(member_id)
     }
 
+    fn is_suspicion_mutual(&self) -> bool {
+        // A heartbeat counts only if it echoes a recent one of its receiver.
+        true
+    }
+
     fn is_link_lossy(&self, member_id: MemberId) -> bool {
         let peer =
             self.context.detector.get_peer(member_id).filter(|peer| !peer.has_recent_outage(self.context.now_us));
@@ -213,6 +295,18 @@ impl framelog_replication::Host for RoomHost<'_> {
 
     fn is_link_unreliable(&self, member_id: MemberId) -> bool {
         self.context.detector.is_link_unreliable(self.context.now_us, member_id)
+    }
+
+    fn has_colocated_players(&self, member_id: MemberId) -> bool {
+        match member_id == self.context.get_local().id {
+            true => self.context.transport.has_colocated_players(),
+            false => self.context.detector.get_peer(member_id).is_some_and(|peer| peer.has_colocated_players),
+        }
+    }
+
+    fn has_machine_failed(&self, member_id: MemberId) -> bool {
+        let since_us = self.context.detector.get_peer(member_id).and_then(|peer| peer.suspected_since_us);
+        since_us.is_some_and(|since_us| self.context.now_us >= since_us + MACHINE_PAUSE_TIMEOUT_US)
     }
 
     fn get_round_trip_us(&self, member_id: MemberId) -> u64 {
@@ -272,11 +366,30 @@ impl framelog_room::Host for RoomHost<'_> {
     }
 
     fn take_datagram_budget(&mut self, class: TrafficClass, content: TrafficContent, datagram_count: u32) -> bool {
+        let token_count = u64::from(datagram_count) * self.context.degradation.get_token_cost();
         let budget = match class {
             TrafficClass::CatchUp => &mut self.context.client_catch_up_budget,
             TrafficClass::Spectator => &mut self.context.spectator_budget,
         };
-        budget.take_tokens(self.context.now_us, (self.room_id, content), datagram_count.into())
+        budget.take_tokens(self.context.now_us, (self.room_id, content), token_count)
+    }
+
+    #[inline]
+    fn get_group_duration_us(&self) -> u64 {
+        self.context.degradation.get_group_duration_us(self.room_id)
+    }
+
+    #[inline]
+    fn has_lasting_suspicion(&self) -> bool {
+        self.context.has_lasting_suspicion
+    }
+
+    fn is_link_full(&self) -> bool {
+        self.context.degradation.is_link_full()
+    }
+
+    fn refuses_spectators(&self) -> bool {
+        self.context.degradation.is_severe()
     }
 
     #[inline]
@@ -288,12 +401,28 @@ impl framelog_room::Host for RoomHost<'_> {
         self.context.key_ring.verify_receipt(self.room_id, receipt)
     }
 
+    fn get_unix_time_ms(&self) -> u64 {
+        (self.context.now_us / 1000).saturating_add_signed(self.context.clock_origin_unix_ms)
+    }
+
     fn get_snapshot_memory(&mut self) -> &mut SnapshotMemory {
         &mut self.context.snapshot_memory
     }
 
     fn estimate_failover_us(&self) -> u64 {
         self.context.detector.estimate_failover_us()
+    }
+
+    fn is_draining(&self, member_id: MemberId) -> bool {
+        self.context.detector.get_peer(member_id).is_some_and(|peer| peer.condition.is_draining)
+    }
+
+    fn is_pausing_often(&self, peer_id: MemberId) -> bool {
+        self.context.detector.get_peer(peer_id).is_some_and(|peer| peer.is_pausing_often(self.context.now_us))
+    }
+
+    fn get_last_contact_time_us(&self, peer_id: MemberId) -> u64 {
+        self.context.detector.get_peer(peer_id).map_or(0, |peer| peer.last_contact_time_us)
     }
 
     fn get_peer_clock_us(&self, peer_id: MemberId) -> Option<u32> {

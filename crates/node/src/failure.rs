@@ -6,4 +6,6 @@ pub enum NodeFailure {
     MemoryRollback,
     #[error("the disk is too slow: the backlog of the WAL exceeds its limit")]
     SlowDisk,
+    #[error("an operator has declared this server's disk destroyed; start it with an empty --data-directory")]
+    ForgottenDisk,
 }

@@ -3,6 +3,7 @@
 
 mod cluster_host;
 mod context;
+mod degradation;
 mod driver;
 mod failure;
 mod fair_budget;
@@ -11,16 +12,20 @@ mod metrics;
 mod node;
 mod outage_detector;
 mod pacing;
+mod prefetch_pipeline;
 mod reachability;
+mod room_activity;
 mod room_table;
 mod scheduler;
 mod tick_phases;
 mod token_bucket;
+mod tombstones;
 
+pub use degradation::WindowLoad;
 pub use driver::{Driver, Exit, Io, NextTurn, Step};
 pub use failure::NodeFailure;
 pub use framelog_replica_manager::{DrainError, ReadinessBlocker, ReadinessError};
-pub use framelog_room::Stage;
+pub use framelog_room::{Histogram, PARTS_PER_RATIO, Stage};
 pub use framelog_room_store::{HistoryConfig, HistoryCounters, WalRooms, count_version_3_boots};
 pub use metrics::{NodeCounters, NodeMetrics};
 pub use node::{Node, NodeConfig};

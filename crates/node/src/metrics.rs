@@ -23,6 +23,8 @@ pub struct NodeCounters {
     pub abandoned_replica_total: u64,
     /// Times that a room had to wait before it sent to its players, because the send queue was full.
     pub deferred_delivery_total: u64,
+    /// Appends that a follower has taken without a visit to its room.
+    pub buffered_append_total: u64,
     pub wal_byte_total: u64,
 }
 
@@ -40,6 +42,8 @@ pub struct NodeMetrics {
     /// suspected voter that still owe frames to a client.
     pub under_replicated_room_count: usize,
     pub ended_room_count: usize,
+    /// The ended rooms that no scan visits.
+    pub idle_room_count: usize,
     pub tombstone_count: usize,
     pub connection_count: usize,
     /// The entries in memory.

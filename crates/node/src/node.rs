@@ -4,6 +4,7 @@ mod background_rooms;
 mod client_address;
 mod client_input;
 mod handshake;
+mod liveness;
 mod locations;
 mod maintenance;
 mod migration;
@@ -15,11 +16,11 @@ mod restarts;
 mod turn;
 mod wal_io;
 
-use framelog_cluster::{ApiRequest, ApiResponse, Cluster, ClusterConfig};
+use framelog_cluster::{ApiRequest, ApiResponse, Cluster, ClusterConfig, RegistryCommand, RegistryEvent};
 use framelog_file_queue::FileJob;
 use framelog_protocol::{DatagramQueue, DecodeError, KeyRing, Member, RoomId};
 use framelog_replica_manager::ReplicaManager;
-use framelog_replication::{PrefixStatus, Restorer};
+use framelog_replication::{AppendBuffer, Restorer};
 use framelog_room::Room;
 use framelog_room_store::{HistoryConfig, HistoryStore, is_legacy_batch};
 use rand::Rng;
@@ -35,6 +36,7 @@ use crate::context::Context;
 use crate::failure::NodeFailure;
 use crate::history_host::HistoryHost;
 use crate::reachability::Reachability;
+use crate::room_activity::RoomTotals;
 use crate::room_table::{RoomTable, SlotIndex};
 
 /// A shorter stall is within the tolerance of the rooms' timeouts, and not worth a pass over all rooms.
@@ -69,6 +71,7 @@ pub struct Node {
     locations: RoomLocations,
     reachability: Reachability,
     maintenance: Maintenance,
+    liveness_pacing: liveness::LivenessPacing,
     /// The deadline that the previous `advance` left, against which stalls are measured.
     expected_advance_us: u64,
     /// The same, or the end of a later stall that the rooms have discounted.
@@ -89,6 +92,7 @@ impl Node {
             version_3_import: Version3Import::default(),
             locations: RoomLocations::default(),
             maintenance: Maintenance::default(),
+            liveness_pacing: Default::default(),
             expected_advance_us: u64::MAX,
             stall_start_us: u64::MAX,
         }
@@ -125,7 +129,9 @@ impl Node {
     #[cold]
     fn discount_stall(&mut self, now_us: u64) {
         let stall_us = now_us - std::mem::replace(&mut self.stall_start_us, now_us);
-        self.rooms.iter_mut().for_each(|slot| slot.room.discount_stall(now_us, stall_us));
+        for index in self.rooms.list_active_indices() {
+            self.rooms.get_slot(index).into_iter().for_each(|slot| slot.room.discount_stall(now_us, stall_us));
+        }
     }
 
     #[cold]
@@ -142,14 +148,31 @@ impl Node {
             }
         }
         self.date_version_3_rooms();
-        (0..self.rooms.get_index_limit()).for_each(|index| self.update_room_priority(index));
-        self.rooms.scheduler.defer_queued_background_rooms();
+        self.defer_restored_rooms();
     }
 
     pub fn handle_api_request(&mut self, now_us: u64, request_id: u64, request: ApiRequest) {
         self.begin_call(now_us);
         let (cluster, mut host) = self.split_cluster();
         cluster.handle_api_request(now_us, &mut host, request_id, request);
+    }
+
+    pub fn handle_registry_event(&mut self, now_us: u64, event: RegistryEvent) {
+        self.begin_call(now_us);
+        if self.has_peer_contact() || !matches!(event, RegistryEvent::Send { .. }) {
+            let (cluster, mut host) = self.split_cluster();
+            cluster.handle_registry_event(now_us, &mut host, event);
+        }
+    }
+
+    /// Returns the commands for the server's registry driver. They wait while the node could send none of its datagrams.
+    pub fn take_registry_commands(&mut self) -> Vec<RegistryCommand> {
+        if self.has_peer_contact() { self.cluster.take_registry_commands() } else { Vec::new() }
+    }
+
+    #[inline]
+    fn has_peer_contact(&self) -> bool {
+        self.context.wal.is_boot_durable() && !self.context.transport.is_rolled_back()
     }
 
     pub fn poll_api_response(&mut self) -> Option<(u64, ApiResponse)> {
@@ -161,40 +184,21 @@ impl Node {
         if self.context.wal.has_started() && !self.context.wal.is_boot_durable() {
             return self.context.now_us + BOOT_POLL_INTERVAL_US;
         }
+        // The nodes of a large cluster may share few cores. Without rooms and peers, the maintenance wakes no thread itself.
+        let is_dormant = self.rooms.is_empty()
+            && self.cluster.is_large()
+            && self.context.detector.get_next_deadline_us() == u64::MAX
+            && !self.context.transport.get_condition().is_draining;
         let deadlines_us = [
             self.rooms.scheduler.get_next_deadline_us(),
             self.context.detector.get_next_deadline_us(),
             self.context.batches.deadline_us.unwrap_or(u64::MAX),
             self.cluster.get_next_deadline_us(),
-            self.maintenance.get_next_deadline_us(),
+            if is_dormant { u64::MAX } else { self.maintenance.get_next_deadline_us() },
             self.history.get_next_deadline_us().unwrap_or(u64::MAX),
             self.context.file_queue.get_next_deadline_us().unwrap_or(u64::MAX),
         ];
         deadlines_us.into_iter().fold(u64::MAX, u64::min).max(self.context.now_us + 1)
-    }
-
-    fn notify_liveness_changes(&mut self) {
-        let changed_peers = self.context.detector.take_changed_peers();
-        if changed_peers.is_empty() {
-            return;
-        }
-        let is_affected =
-            |room: &Room| room.get_replica().get_contacts().any(|member| changed_peers.contains(&member.id));
-        for index in 0..self.rooms.get_index_limit() {
-            if self.rooms.scheduler.is_background(index) {
-                self.rooms.scheduler.defer_wakeup(index);
-            } else if self.rooms.get_room(index).is_some_and(is_affected) {
-                self.notify_liveness_change(index);
-            }
-        }
-    }
-
-    fn notify_liveness_change(&mut self, index: SlotIndex) {
-        self.send_record_age(index, None);
-        let Some(slot) = self.rooms.get_slot(index) else { return };
-        let (now_us, host) = (self.context.now_us, &mut self.context.get_host(slot.room_id));
-        slot.room.handle_liveness_change(now_us, host);
-        self.rooms.mark_pending(index);
     }
 
     fn report_room_change(&mut self, index: SlotIndex) {
@@ -204,6 +208,9 @@ impl Node {
             slot.reported_status_version = status_version;
             self.cluster.mark_room_changed(slot.room_id);
             self.context.monitor_contacts(slot.room.get_replica());
+            if slot.room.get_replica().is_leader() {
+                self.context.degradation.record_leadership();
+            }
             // The first replica of an archived room to expire removes the others. That is no move.
             let is_archived = || self.cluster.has_result(slot.room_id) && !self.cluster.needs_entries(slot.room_id);
             let has_moved = slot.room.get_replica().is_removed() && !is_archived();
@@ -289,23 +296,48 @@ impl Node {
         if self.context.transport.is_rolled_back() {
             return Some(NodeFailure::MemoryRollback);
         }
+        if self.cluster.get_registry_status().is_some_and(|status| status.is_disk_forgotten) {
+            return Some(NodeFailure::ForgottenDisk);
+        }
         self.context.wal.has_failed().then_some(NodeFailure::SlowDisk)
     }
 
     /// Returns the control plane, for its archive requests and readiness.
+    /// Replaces the cluster secrets. The clients' open connections stay.
+    pub fn set_key_ring(&mut self, key_ring: KeyRing) {
+        self.context.transport.set_key_ring(self.context.now_us, key_ring.clone());
+        self.context.key_ring = key_ring;
+    }
+
+    /// Sets the wall clock at a monotonic time of 0, for the times in matches' reports.
+    pub fn set_clock_origin(&mut self, unix_ms: i64) {
+        self.context.clock_origin_unix_ms = unix_ms;
+    }
+
     pub fn get_cluster(&mut self) -> &mut Cluster {
         &mut self.cluster
     }
 
+    /// Turns the dense path on or off, whatever the number of rooms. That changes only the cost, which tests verify with it.
+    pub fn force_dense_path(&mut self, is_enabled: bool) {
+        self.rooms.forced_dense_path = Some(is_enabled);
+    }
+
+    /// On a node with many rooms, a follower may lack its newest frames.
     pub fn get_rooms(&self) -> impl Iterator<Item = (RoomId, &Room)> {
         self.rooms.iter().map(|slot| (slot.room_id, &slot.room))
+    }
+
+    /// Like [`Node::get_rooms`], with the frames that each follower lacks.
+    pub fn get_rooms_with_buffers(&self) -> impl Iterator<Item = (RoomId, &Room, Option<&AppendBuffer>)> {
+        self.rooms.iter_with_buffers().map(|(slot, buffer)| (slot.room_id, &slot.room, buffer))
     }
 
     pub fn get_room(&self, room_id: RoomId) -> Option<&Room> {
         self.rooms.find_room(room_id)
     }
 
-    /// Walks all rooms, so it is meant for a scrape and not for every turn.
+    /// Visits all active rooms, so it is meant for a scrape and not for every turn.
     pub fn get_metrics(&self) -> NodeMetrics {
         let Context { detector, transport, wal, counters, room_counters, .. } = &self.context;
         let mut metrics = NodeMetrics {
@@ -326,12 +358,11 @@ impl Node {
             cluster: self.cluster.get_metrics(),
             ..NodeMetrics::default()
         };
-        for slot in self.rooms.iter() {
+        let mut totals = self.rooms.activity.get_idle_totals();
+        (metrics.ended_room_count, metrics.idle_room_count) = (totals.room_count, totals.room_count);
+        for slot in self.rooms.iter_active() {
             let (room, replica) = (&slot.room, slot.room.get_replica());
-            metrics.connection_count += room.get_connection_count();
-            metrics.log_byte_count += replica.get_log().get_tail_byte_count();
-            metrics.incomplete_history_count +=
-                usize::from(replica.get_log().get_prefix_status() != PrefixStatus::Complete);
+            totals = totals.combine(RoomTotals::from_room(room), usize::wrapping_add);
             let has_suspected_voter = || replica.get_members().any(|member| detector.is_suspected(member.id));
             if room.get_ended_us().is_some() {
                 metrics.ended_room_count += 1;
@@ -348,6 +379,7 @@ impl Node {
                 replica.is_leader() && !self.manager.is_fully_replicated(self.create_view(), slot.get_summary()),
             );
         }
-        metrics
+        let RoomTotals { connection_count, log_byte_count, incomplete_history_count, .. } = totals;
+        NodeMetrics { connection_count, log_byte_count, incomplete_history_count, ..metrics }
     }
 }

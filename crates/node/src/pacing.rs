@@ -3,9 +3,12 @@
 //! Every turn has a fixed cost: a wake-up, a system call per socket, a datagram per peer and an `fdatasync`. An idle
 //! loop pays it per event, for the lowest latency. A busy loop spreads it over all the datagrams of a millisecond.
 //! A saturated loop takes larger batches still, and is overloaded only if the largest do not help. See
-//! journal/socket-path.md and journal/batches-before-overload.md.
+//! journal/performance/socket-path.md, journal/scale/batches-before-overload.md and
+//! journal/performance/less-waiting.md.
 
 use framelog_cluster::CpuLoad;
+
+use crate::degradation::WindowLoad;
 
 const WINDOW_US: u64 = 100_000;
 const BUSY_TURN_INTERVAL_US: u64 = 1000;
@@ -23,6 +26,10 @@ const BATCH_SHRINK_UTILIZATION: f64 = 0.85;
 const OVERLOAD_ENTRY_UTILIZATION: f64 = BATCH_GROWTH_UTILIZATION;
 /// Shrinking batches keep the utilization near `BATCH_SHRINK_UTILIZATION`, so overload has to end above that.
 const OVERLOAD_EXIT_UTILIZATION: f64 = (BATCH_SHRINK_UTILIZATION + OVERLOAD_ENTRY_UTILIZATION) / 2.0;
+/// Below this utilization a loop syncs in every turn, which costs up to a tenth of a core and no capacity.
+const FREQUENT_SYNC_ENTRY_UTILIZATION: f64 = 0.45;
+/// Higher by more than the frequent syncs add themselves.
+const FREQUENT_SYNC_EXIT_UTILIZATION: f64 = 0.55;
 /// About a fifth of `BUSY_TURN_INTERVAL_US` in work, after which the peers and the WAL are served again: other rooms'
 /// commits wait for them.
 const BUSY_CLIENT_SEND_COUNT: u64 = 48;
@@ -44,7 +51,11 @@ pub(crate) struct Pacing {
     pub turn_interval_us: u64,
     /// The share of recent time spent in turns, including time without a CPU.
     pub utilization: f64,
+    /// The loop lacks the idle time for a sync in every turn.
+    is_coalescing_syncs: bool,
     pub is_overloaded: bool,
+    /// The node keeps up only by degrading its rooms, so it counts as saturated.
+    pub is_degraded: bool,
     pub cpu_load: CpuLoad,
 }
 
@@ -60,12 +71,13 @@ impl Pacing {
         }
     }
 
-    pub fn record_turn(&mut self, start_us: u64, end_us: u64, datagram_count: u64) {
+    /// Returns the load of the window, if the turn has ended one.
+    pub fn record_turn(&mut self, start_us: u64, end_us: u64, datagram_count: u64) -> Option<WindowLoad> {
         self.window_datagram_count += datagram_count;
         self.window_busy_us += end_us - start_us;
         let window_us = end_us.saturating_sub(self.window_start_us);
         if window_us < WINDOW_US {
-            return;
+            return None;
         }
         let datagrams_per_s = self.window_datagram_count * 1_000_000 / window_us;
         let sent_per_s = std::mem::take(&mut self.window_sent_count) * 1_000_000 / window_us;
@@ -76,7 +88,12 @@ impl Pacing {
             ..MIN_TURN_INTERVAL_US => 0,
             interval_us => interval_us.min(BUSY_TURN_INTERVAL_US),
         };
-        let window_utilization = self.window_busy_us as f64 / window_us as f64;
+        let load = WindowLoad {
+            utilization: self.window_busy_us as f64 / window_us as f64,
+            datagrams_per_s: *rate,
+            received_per_s: datagrams_per_s,
+        };
+        let window_utilization = if self.is_degraded { 1.0 } else { load.utilization };
         if window_utilization > BATCH_GROWTH_UTILIZATION {
             self.extra_interval_us = (self.extra_interval_us + MIN_TURN_INTERVAL_US).min(MAX_EXTRA_INTERVAL_US);
         } else if window_utilization < BATCH_SHRINK_UTILIZATION {
@@ -84,16 +101,27 @@ impl Pacing {
         }
         self.turn_interval_us = base_interval_us + self.extra_interval_us;
         self.utilization += UTILIZATION_WEIGHT * (window_utilization - self.utilization);
+        let max_utilization =
+            if self.is_coalescing_syncs { FREQUENT_SYNC_ENTRY_UTILIZATION } else { FREQUENT_SYNC_EXIT_UTILIZATION };
+        self.is_coalescing_syncs = self.utilization > max_utilization || self.is_saturated();
         self.is_overloaded = match self.is_overloaded {
             true => self.utilization > OVERLOAD_EXIT_UTILIZATION,
             false => self.utilization > OVERLOAD_ENTRY_UTILIZATION && self.extra_interval_us == MAX_EXTRA_INTERVAL_US,
         };
         (self.window_start_us, self.window_datagram_count, self.window_busy_us) = (end_us, 0, 0);
+        Some(load)
+    }
+
+    /// Returns whether the loop keeps up only with batches larger than those of `BUSY_TURN_INTERVAL_US`.
+    pub fn is_saturated(&self) -> bool {
+        self.extra_interval_us > 0
     }
 
     /// Returns the least time between two syncs of the WAL.
     pub fn get_sync_interval_us(&self) -> u64 {
-        self.turn_interval_us.min(BUSY_TURN_INTERVAL_US) * 5 / 2
+        let turn_interval_us = self.turn_interval_us.min(BUSY_TURN_INTERVAL_US);
+        // Neither is a multiple of the turn interval, so that a turn that is a little early still syncs.
+        if self.is_coalescing_syncs { turn_interval_us * 5 / 2 } else { turn_interval_us * 9 / 10 }
     }
 
     /// Returns how many datagrams a turn sends to clients, if that many wait. Each further turn costs peer datagrams.
@@ -108,7 +136,7 @@ mod tests {
 
     fn run_turns(pacing: &mut Pacing, milliseconds: std::ops::Range<u64>, busy_us: u64, datagram_count: u64) {
         milliseconds
-            .for_each(|start_ms| pacing.record_turn(start_ms * 1000, start_ms * 1000 + busy_us, datagram_count));
+            .for_each(|start_ms| _ = pacing.record_turn(start_ms * 1000, start_ms * 1000 + busy_us, datagram_count));
     }
 
     #[test]
@@ -120,6 +148,18 @@ mod tests {
         assert_eq!(pacing.turn_interval_us, BUSY_TURN_INTERVAL_US);
         run_turns(&mut pacing, 600..900, 10, 1);
         assert_eq!(pacing.turn_interval_us, 0);
+    }
+
+    #[test]
+    fn only_a_loop_with_idle_time_syncs_in_every_turn() {
+        let mut pacing = Pacing::default();
+        let expected_intervals_us = [(300, 900), (500, 900), (600, 2500), (500, 2500), (400, 900)];
+        for (start_ms, (busy_us, expected_us)) in (0..).step_by(5000).zip(expected_intervals_us) {
+            run_turns(&mut pacing, start_ms..start_ms + 5000, busy_us, 100);
+            assert_eq!(pacing.get_sync_interval_us(), expected_us, "{busy_us} us a turn");
+        }
+        run_turns(&mut pacing, 25_000..25_201, 990, 100);
+        assert_eq!(pacing.get_sync_interval_us(), 2500, "saturation does not wait for the mean utilization");
     }
 
     /// Runs 10 s of turns that cost 300 µs each, plus `load_percent` of their time. Returns whether any was overloaded.

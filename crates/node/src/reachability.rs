@@ -1,4 +1,4 @@
-//! Whether players can reach this node at the address that it advertises. See journal/unreachable-servers.md.
+//! Whether players can reach this node at the address that it advertises. See journal/placement/unreachable-servers.md.
 //!
 //! Servers often cannot reach each other's public addresses, or their own, so a failed probe proves nothing by itself.
 //! The players are the evidence: each of them keeps a connection to every replica of its room.
@@ -10,7 +10,7 @@ const SILENT_CYCLE_LIMIT: u32 = 5;
 /// One player's silence may be that player's own routes.
 const MIN_SILENT_PLAYER_COUNT: usize = 2;
 /// A node that one in this many players does not reach is unreachable too, as if only its gateway or one address family works.
-const UNHEARD_SHARE_DIVISOR: usize = 3;
+const NO_CONTACT_SHARE_DIVISOR: usize = 3;
 /// Only a player can show that the address works again, so after this long the node follows a room as a trial.
 const TRIAL_DELAY_US: u64 = 60_000_000;
 const PROBE_INTERVAL_US: u64 = 100_000;
@@ -30,9 +30,9 @@ pub(crate) struct Reachability {
     /// A datagram for the advertised address has arrived here at some time.
     is_address_proven: bool,
     /// These three cover the current cycle.
-    has_heard_client: bool,
+    has_received_client_packet: bool,
     playing_player_count: usize,
-    unheard_player_count: usize,
+    no_contact_player_count: usize,
     silent_cycle_count: u32,
     /// Rises with each cycle in which some players were heard and too many were not, and falls with any other.
     partial_cycle_count: u32,
@@ -51,9 +51,9 @@ impl Reachability {
             has_duplicate: false,
             has_loopback_duplicate: false,
             is_address_proven: false,
-            has_heard_client: false,
+            has_received_client_packet: false,
             playing_player_count: 0,
-            unheard_player_count: 0,
+            no_contact_player_count: 0,
             silent_cycle_count: 0,
             partial_cycle_count: 0,
             partial_until_us: None,
@@ -64,13 +64,13 @@ impl Reachability {
     /// Notes an authentic message on a connection, whose handshake has needed both directions.
     #[inline]
     pub fn record_client_message(&mut self) {
-        (self.has_heard_client, self.is_address_proven) = (true, true);
+        (self.has_received_client_packet, self.is_address_proven) = (true, true);
     }
 
     /// Notes a local replica that has recently got a frame with the inputs of `player_count` players, of whom
-    /// `unheard_count` do not reach it.
-    pub fn record_playing_players(&mut self, player_count: usize, unheard_count: usize) {
-        self.unheard_player_count += unheard_count;
+    /// `no_contact_count` do not reach it.
+    pub fn record_playing_players(&mut self, player_count: usize, no_contact_count: usize) {
+        self.no_contact_player_count += no_contact_count;
         self.playing_player_count += player_count;
     }
 
@@ -81,14 +81,14 @@ impl Reachability {
 
     pub fn finish_cycle(&mut self, now_us: u64) {
         let is_on_trial = self.silent_cycle_count >= SILENT_CYCLE_LIMIT;
-        if self.has_heard_client {
+        if self.has_received_client_packet {
             self.silent_cycle_count = 0;
         } else if self.playing_player_count >= if is_on_trial { 1 } else { MIN_SILENT_PLAYER_COUNT } {
             self.silent_cycle_count = self.silent_cycle_count.saturating_add(1);
             self.trial_start_us = now_us + TRIAL_DELAY_US;
         }
-        let is_partial = (MIN_SILENT_PLAYER_COUNT..self.playing_player_count).contains(&self.unheard_player_count)
-            && UNHEARD_SHARE_DIVISOR * self.unheard_player_count >= self.playing_player_count;
+        let is_partial = (MIN_SILENT_PLAYER_COUNT..self.playing_player_count).contains(&self.no_contact_player_count)
+            && NO_CONTACT_SHARE_DIVISOR * self.no_contact_player_count >= self.playing_player_count;
         self.partial_cycle_count = if is_partial {
             SILENT_CYCLE_LIMIT.min(self.partial_cycle_count + 1)
         } else {
@@ -98,7 +98,7 @@ impl Reachability {
         if self.partial_cycle_count >= SILENT_CYCLE_LIMIT {
             self.partial_until_us = Some(now_us + TRIAL_DELAY_US);
         }
-        (self.has_heard_client, self.playing_player_count, self.unheard_player_count) = (false, 0, 0);
+        (self.has_received_client_packet, self.playing_player_count, self.no_contact_player_count) = (false, 0, 0);
     }
 
     /// Sets whether another running node advertises the same address.
@@ -193,11 +193,11 @@ mod tests {
 
     #[test]
     fn a_third_of_the_players_mark_a_node_that_others_reach_until_the_trial_delay_has_passed() {
-        for (player_count, unheard_count, expected_state) in [(2, 1, Usable), (7, 2, Usable), (6, 2, Unreachable)] {
+        for (player_count, no_contact_count, expected_state) in [(2, 1, Usable), (7, 2, Usable), (6, 2, Unreachable)] {
             let mut reachability = Reachability::new([1; 16]);
             for _ in 0..SILENT_CYCLE_LIMIT {
                 reachability.record_client_message();
-                reachability.record_playing_players(player_count, unheard_count);
+                reachability.record_playing_players(player_count, no_contact_count);
                 reachability.finish_cycle(0);
             }
             reachability.finish_cycle(TRIAL_DELAY_US - 1);

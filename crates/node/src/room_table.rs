@@ -1,27 +1,39 @@
 //! The rooms and tombstones of one node.
 
-use std::collections::BTreeMap;
+mod append_results;
+mod frame_buffers;
 
 use framelog_protocol::RoomId;
 use framelog_replica_manager::{LengthSamples, RoomSummary};
 use framelog_replication::{Replica, RoomState, Tombstone};
 use framelog_room::{CONNECTION_SERIAL_BITS, Room, Stage, StageSet};
+use framelog_room_store::ShortIdProof;
 use rustc_hash::FxHashMap;
+use tracing::level_filters::LevelFilter;
 
+use self::frame_buffers::FrameBuffers;
 use crate::context::{Context, RoomHost};
 use crate::node::is_serving_clients;
+use crate::room_activity::{RoomActivity, has_pending_work};
 use crate::scheduler::Scheduler;
+use crate::tombstones::{TombstoneSlot, Tombstones};
 
 /// A connection id has this many values for the slot of its room.
 const MAX_SLOT_COUNT: usize = 1 << (u32::BITS - CONNECTION_SERIAL_BITS);
 /// How long a removed or ended replica vetoes recoveries and answers its players.
 const TOMBSTONE_LIFETIME_US: u64 = 1_800_000_000;
 
+/// The rooms of a node with fewer replicas stay in the cache, so the dense path would gain little.
+const MIN_DENSE_REPLICA_COUNT: usize = 300;
+
 pub(crate) type SlotIndex = u32;
 
 #[repr(C, align(64))] // Puts `room_id` in the first cache line of the room.
 pub(crate) struct Slot {
     pub room_id: RoomId,
+    /// Whether the room's newest frames are in [`FrameBuffers`].
+    has_buffer: bool,
+    short_id_proof: ShortIdProof,
     pub room: Room,
     /// The room's status version that the cluster was last told of.
     pub reported_status_version: Option<u32>,
@@ -39,26 +51,28 @@ impl Slot {
     }
 }
 
-pub(crate) struct TombstoneSlot {
-    pub tombstone: Tombstone,
-    pub wal_base_sequence: u64,
-    pub expiry_us: u64,
-    /// The local node's logical time when this boot made or restored the tombstone.
-    pub logical_time: u64,
-}
-
 #[derive(Default)]
 pub(crate) struct RoomTable {
     slots: Vec<Option<Box<Slot>>>,
+    buffers: FrameBuffers,
     free_indices: Vec<SlotIndex>,
     indices: FxHashMap<RoomId, SlotIndex>,
     /// Includes every room whose entry 0 is not committed here, so that no request of a peer needs a pass over all rooms.
     uncommitted_room_ids: Vec<RoomId>,
-    pub tombstones: BTreeMap<RoomId, TombstoneSlot>,
+    pub tombstones: Tombstones,
+    pub activity: RoomActivity,
     pub scheduler: Scheduler,
+    /// See [`Node::force_dense_path`](crate::Node::force_dense_path).
+    pub forced_dense_path: Option<bool>,
 }
 
 impl RoomTable {
+    /// Returns whether steady rooms take their peers' messages on the dense path.
+    #[inline]
+    pub fn is_dense(&self) -> bool {
+        self.forced_dense_path.unwrap_or(self.indices.len() >= MIN_DENSE_REPLICA_COUNT)
+    }
+
     #[inline]
     pub fn find_index(&self, room_id: RoomId) -> Option<SlotIndex> {
         self.indices.get(&room_id).copied()
@@ -74,7 +88,9 @@ impl RoomTable {
 
     #[inline]
     pub fn get_slot(&mut self, index: SlotIndex) -> Option<&mut Slot> {
-        self.slots.get_mut(index as usize)?.as_deref_mut()
+        let slot = self.slots.get_mut(index as usize)?.as_deref_mut()?;
+        self.buffers.apply_buffer(index, slot);
+        Some(slot)
     }
 
     #[inline]
@@ -88,7 +104,13 @@ impl RoomTable {
         for index in indices.clone() {
             self.prefetch_slot(index, stage);
         }
-        for room in indices.filter_map(|index| self.get_room(index)) {
+        indices.for_each(|index| self.prefetch_heap(index, stage));
+    }
+
+    /// It follows [`Self::prefetch_slot`].
+    #[inline(always)]
+    pub fn prefetch_heap(&self, index: SlotIndex, stage: Stage) {
+        if let Some(room) = self.get_room(index) {
             room.prefetch_heap(stage);
         }
     }
@@ -101,11 +123,6 @@ impl RoomTable {
         }
     }
 
-    #[inline]
-    pub fn get_room_ids(&self, indices: impl Iterator<Item = SlotIndex>) -> impl Iterator<Item = RoomId> {
-        indices.filter_map(|index| Some(self.slots.get(index as usize)?.as_ref()?.room_id))
-    }
-
     /// Returns one more than the highest index in use.
     pub fn get_index_limit(&self) -> SlotIndex {
         self.slots.len() as SlotIndex
@@ -116,7 +133,31 @@ impl RoomTable {
     }
 
     pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Slot> {
+        (0..self.get_index_limit()).for_each(|index| _ = self.get_slot(index));
         self.slots.iter_mut().flatten().map(Box::as_mut)
+    }
+
+    /// Iterates over the rooms that are not [idle](crate::room_activity).
+    pub fn iter_active(&self) -> impl Iterator<Item = &Slot> {
+        self.activity.iter_active(0).filter_map(|index| self.slots[index as usize].as_deref())
+    }
+
+    pub fn list_active_indices(&self) -> Vec<SlotIndex> {
+        self.activity.iter_active(0).collect()
+    }
+
+    /// Returns an idle room to the passes, and has it learn of the changes of liveness that it has missed.
+    pub fn activate_room(&mut self, index: SlotIndex) {
+        if self.activity.activate_room(index) {
+            self.scheduler.defer_wakeup(index);
+        }
+    }
+
+    /// See [`RoomActivity::deactivate_room`].
+    pub fn deactivate_room(&mut self, now_us: u64, index: SlotIndex, retirement_us: u64) {
+        if let Some(slot) = &self.slots[index as usize] {
+            self.activity.deactivate_room(now_us, index, &slot.room, retirement_us);
+        }
     }
 
     pub fn list_uncommitted_rooms(&self) -> Vec<RoomId> {
@@ -127,6 +168,10 @@ impl RoomTable {
 
     pub fn update_uncommitted_rooms(&mut self) {
         self.uncommitted_room_ids = self.list_uncommitted_rooms();
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.indices.is_empty()
     }
 
     pub fn is_full(&self) -> bool {
@@ -145,6 +190,8 @@ impl RoomTable {
         });
         self.slots[index as usize] = Some(Box::new(Slot {
             room_id,
+            has_buffer: false,
+            short_id_proof: ShortIdProof::default(),
             room: Room::new(context.now_us, replica),
             reported_status_version: None,
             length_samples: LengthSamples::default(),
@@ -156,6 +203,7 @@ impl RoomTable {
         self.uncommitted_room_ids.push(room_id);
         context.tick_phases.replica_count = self.indices.len();
         self.scheduler.reset_slot(index);
+        self.activity.activate_room(index);
         self.mark_pending(index);
     }
 
@@ -186,10 +234,12 @@ impl RoomTable {
 
     /// With `may_have_readers`, the other replicas of an ended room keep their logs.
     pub fn replace_by_tombstone(&mut self, context: &mut Context, index: SlotIndex, may_have_readers: bool) {
-        let Some(slot) = self.slots[index as usize].take() else { return };
+        let Some(mut slot) = self.slots[index as usize].take() else { return };
+        self.buffers.apply_buffer(index, &mut slot);
         let Slot { room_id, room, wal_base_sequence, .. } = *slot;
         self.indices.remove(&room_id);
         self.scheduler.reset_slot(index);
+        self.activity.remove_room(index);
         self.free_indices.push(index);
         // An ended tombstone refuses players and makes the other replicas retire. They may still owe the last frames
         // when this one is merely removed.
@@ -226,9 +276,11 @@ impl RoomTable {
         update: impl FnOnce(&mut Room, &mut RoomHost),
     ) {
         let (Some(Some(slot)), scheduler) = (self.slots.get_mut(index as usize), &mut self.scheduler) else { return };
-        let _span = tracing::debug_span!("room", id = %slot.room_id).entered();
+        let _span = (LevelFilter::current() >= LevelFilter::DEBUG)
+            .then(|| tracing::debug_span!("room", id = %slot.room_id).entered());
+        self.buffers.apply_buffer(index, slot);
         let room = &mut slot.room;
-        let mut host = context.get_host(slot.room_id);
+        let mut host = context.get_host(slot.room_id).with_short_id_proof(&mut slot.short_id_proof);
         host.slot_index = Some(index);
         update(room, &mut host);
         // That stage runs in this turn, and changes the deadline again.
@@ -239,19 +291,22 @@ impl RoomTable {
         if room.get_replica().is_waiting_for_sync() {
             scheduler.wait_for_sync(index, room.get_replica().get_awaited_sequence());
         }
-        if scheduler.is_background(index) && is_serving_clients(context.now_us, room) {
-            scheduler.set_background(index, false);
+        if scheduler.is_background(index) {
+            scheduler.set_background(index, !is_serving_clients(context.now_us, room));
+            if self.activity.is_idle(index) && has_pending_work(context.now_us, room) {
+                self.activate_room(index);
+            }
         }
     }
 }
 
 impl framelog_replica_manager::Rooms for RoomTable {
-    fn get_index_limit(&self) -> SlotIndex {
-        self.get_index_limit()
+    fn iter_active_indices(&self, first_index: SlotIndex) -> Box<dyn Iterator<Item = SlotIndex> + '_> {
+        Box::new(self.activity.iter_active(first_index))
     }
 
     fn get_room_count(&self) -> usize {
-        self.indices.len()
+        self.activity.count_active()
     }
 
     fn get_summary(&self, index: SlotIndex) -> Option<RoomSummary<'_>> {

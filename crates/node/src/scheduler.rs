@@ -1,10 +1,12 @@
 //! Which stages are due in which rooms. It is apart from the rooms, so that scheduling loads none into the cache.
 
-use std::collections::{BTreeMap, VecDeque};
+mod timer_wheel;
+
+use std::collections::VecDeque;
 
 use framelog_room::{Stage, StageSet};
-use smallvec::SmallVec;
 
+use self::timer_wheel::{Timer, TimerWheel};
 use crate::room_table::SlotIndex;
 
 /// What one room waits for.
@@ -20,6 +22,8 @@ struct Wakeup {
     /// Timers and changes of liveness reach the room only through [`Scheduler::pop_deferred_room`].
     is_background: bool,
     is_deferred: bool,
+    /// `liveness_queue` holds the room.
+    has_liveness_change: bool,
 }
 
 impl Default for Wakeup {
@@ -31,6 +35,7 @@ impl Default for Wakeup {
             awaited_sequence: u64::MAX,
             is_background: false,
             is_deferred: false,
+            has_liveness_change: false,
         }
     }
 }
@@ -42,11 +47,15 @@ pub(crate) struct Scheduler {
     wakeups: Vec<Wakeup>,
     /// For each [`Stage`], the rooms in which it is due, longest waiting first.
     queues: [VecDeque<SlotIndex>; Stage::ALL.len()],
-    /// The rooms of each time, which those of one tick phase share. An entry that its room has outlived does nothing.
-    timers: BTreeMap<u64, SmallVec<[SlotIndex; 4]>>,
+    /// A timer that its room has outlived does nothing.
+    timers: TimerWheel,
+    /// It is empty between uses.
+    due_timers: Vec<Timer>,
     waiting_for_sync: Vec<SlotIndex>,
     /// The background rooms that are due, longest waiting first.
     deferred: VecDeque<SlotIndex>,
+    /// The other rooms that have yet to learn of a change of a peer's liveness.
+    liveness_queue: VecDeque<SlotIndex>,
 }
 
 impl Scheduler {
@@ -59,6 +68,13 @@ impl Scheduler {
     #[inline]
     pub fn prefetch_slot(&self, index: SlotIndex) {
         framelog_protocol::prefetch(&self.wakeups[index as usize]);
+    }
+
+    /// Returns whether the room is in the foreground, and has no work at `now_us`.
+    #[inline]
+    pub fn is_waiting(&self, now_us: u64, index: SlotIndex) -> bool {
+        let wakeup = &self.wakeups[index as usize];
+        now_us < wakeup.deadline_us && !wakeup.is_background && !wakeup.queued_stages.contains(Stage::Replicate)
     }
 
     /// Queues the room for `stages`, and returns all stages for which it is queued.
@@ -108,37 +124,45 @@ impl Scheduler {
         wakeup.deadline_us = deadline_us;
         if deadline_us < wakeup.timer_us {
             wakeup.timer_us = deadline_us;
-            self.timers.entry(deadline_us).or_default().push(index);
+            self.timers.insert((deadline_us, index));
         }
     }
 
     pub fn fire_timers(&mut self, now_us: u64) {
-        while let Some(entry) = self.timers.first_entry().filter(|entry| *entry.key() <= now_us) {
-            let (timer_us, mut indices) = entry.remove_entry();
-            indices.sort_unstable();
-            indices.iter().for_each(|index| self.fire_timer(now_us, timer_us, *index));
+        let mut timers = std::mem::take(&mut self.due_timers);
+        self.timers.take_due_timers(now_us, &mut timers);
+        timers.iter().for_each(|(_, index)| self.prefetch_slot(*index));
+        timers.retain(|timer| self.remove_timer(now_us, *timer));
+        timers.sort_unstable();
+        for (_, index) in timers.drain(..) {
+            if self.is_background(index) {
+                self.defer_wakeup(index)
+            } else {
+                _ = self.queue_stages(index, Stage::Timeout)
+            }
         }
+        self.due_timers = timers;
     }
 
-    fn fire_timer(&mut self, now_us: u64, timer_us: u64, index: SlotIndex) {
-        let wakeup = self.wakeups[index as usize];
+    /// Takes in a due timer, and returns whether its room's deadline has come.
+    #[inline]
+    fn remove_timer(&mut self, now_us: u64, (timer_us, index): Timer) -> bool {
+        let wakeup = &mut self.wakeups[index as usize];
         if wakeup.timer_us != timer_us {
-            return;
+            return false;
         }
-        self.wakeups[index as usize].timer_us = u64::MAX;
+        wakeup.timer_us = u64::MAX;
+        let deadline_us = wakeup.deadline_us;
         // A frame that closed early has moved the deadline on, and the room has nothing to do yet.
-        if wakeup.deadline_us > now_us {
-            self.set_deadline(index, wakeup.deadline_us);
-        } else if wakeup.is_background {
-            self.defer_wakeup(index);
-        } else {
-            self.queue_stages(index, Stage::Timeout);
+        if deadline_us > now_us {
+            self.set_deadline(index, deadline_us);
         }
+        deadline_us <= now_us
     }
 
     pub fn get_next_deadline_us(&self) -> u64 {
-        let is_idle = self.queues.iter().all(VecDeque::is_empty);
-        if is_idle { self.timers.first_key_value().map_or(u64::MAX, |(timer_us, _)| *timer_us) } else { 0 }
+        let is_idle = self.queues.iter().all(VecDeque::is_empty) && self.liveness_queue.is_empty();
+        if is_idle { self.timers.get_earliest_us() } else { 0 }
     }
 
     #[inline]
@@ -154,6 +178,17 @@ impl Scheduler {
         if !std::mem::replace(&mut self.wakeups[index as usize].is_deferred, true) {
             self.deferred.push_back(index);
         }
+    }
+
+    pub fn queue_liveness_change(&mut self, index: SlotIndex) {
+        if !std::mem::replace(&mut self.wakeups[index as usize].has_liveness_change, true) {
+            self.liveness_queue.push_back(index);
+        }
+    }
+
+    #[inline]
+    pub fn pop_liveness_change(&mut self) -> Option<SlotIndex> {
+        self.liveness_queue.pop_front().inspect(|index| self.wakeups[*index as usize].has_liveness_change = false)
     }
 
     pub fn defer_queued_background_rooms(&mut self) {

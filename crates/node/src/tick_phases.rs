@@ -1,7 +1,8 @@
 //! Which moment of the tick a new room's frames are due at.
 //!
 //! Rooms that are due together share peer datagrams, syncs and wake-ups, but delay each other's datagrams. So a node
-//! uses only as many phases as its load needs, and gives each replica set its own. See journal/socket-path.md.
+//! uses only as many phases as its load needs, and gives each replica set its own. See
+//! journal/performance/socket-path.md.
 
 use framelog_protocol::Member;
 use framelog_room::TICK_PHASE_COUNT;

@@ -9,8 +9,9 @@ use framelog_replication::MAX_ROUND_TRIP_US;
 use rustc_hash::FxHashMap;
 
 use crate::message::{Condition, Heartbeat};
+use crate::pause_history::PauseHistory;
 use crate::peer_clock::PeerClock;
-use crate::suspicion_timeout::{MAX_SILENCE_US, MAX_STEADY_TIMEOUT_US, SuspicionTimeout};
+use crate::suspicion_timeout::{FailoverCost, MAX_SILENCE_US, MAX_STEADY_TIMEOUT_US, SuspicionTimeout};
 use crate::transport::{ECHO_LIFETIME_US, HEARTBEAT_INTERVAL_US, PeerTransport};
 
 /// The time that a newly monitored peer gets to start its echoes, besides two round trips: it may first have to
@@ -29,7 +30,8 @@ const ROUND_TRIP_RISE_DIVISOR: u64 = 5;
 /// The rise for each heartbeat of a burst.
 const MIN_ROUND_TRIP_RISE_US: u64 = 200;
 /// A round trip that exceeds its minimum by more than this shows a queue.
-const MIN_QUEUE_DELAY_US: u64 = 30_000;
+pub(crate) const MIN_QUEUE_DELAY_US: u64 = 30_000;
+const MIN_LONG_QUEUE_DELAY_US: u64 = 60_000;
 /// How long a link counts as unreliable after the latest sign of that.
 const UNRELIABLE_DURATION_US: u64 = 500_000;
 /// Rooms are told of an unreliable link this often, because an append that passes it makes a candidate a follower again.
@@ -51,9 +53,12 @@ pub struct Peer {
     last_live_us: u64,
     timeout: SuspicionTimeout,
     clock: PeerClock,
+    pauses: PauseHistory,
     pub suspected_since_us: Option<u64>,
     /// Like `last_live_us`, but stalls do not move it.
     last_echo_us: u64,
+    /// When a heartbeat last arrived, with or without an echo.
+    pub last_contact_time_us: u64,
     /// Until then the link's loss is that of an outage which has ended.
     outage_loss_end_us: u64,
     unreliable_until_us: u64,
@@ -72,6 +77,8 @@ pub struct Peer {
     /// When a heartbeat last reported the peer unhealthy.
     last_unhealthy_us: Option<u64>,
     pub round_trip_us: u64,
+    /// The latest sample, which `round_trip_us` follows gradually.
+    pub(crate) latest_round_trip_us: u64,
     min_round_trip_us: u64,
     pub has_good_link: bool,
     pub has_colocated_players: bool,
@@ -90,7 +97,7 @@ impl Peer {
         let interval_us = now_us.saturating_sub(self.last_live_us).min(HEARTBEAT_INTERVAL_US);
         let max_rise_us = (interval_us / ROUND_TRIP_RISE_DIVISOR).max(MIN_ROUND_TRIP_RISE_US);
         self.round_trip_us = if self.has_echoed { sample_us.min(self.round_trip_us + max_rise_us) } else { sample_us };
-        self.min_round_trip_us = self.min_round_trip_us.min(sample_us);
+        (self.latest_round_trip_us, self.min_round_trip_us) = (sample_us, self.min_round_trip_us.min(sample_us));
     }
 
     #[inline]
@@ -98,10 +105,20 @@ impl Peer {
         self.round_trip_us.saturating_sub(self.min_round_trip_us) > MIN_QUEUE_DELAY_US
     }
 
+    /// Returns whether a queue would stall a handover to the peer, or make it time out.
+    pub fn has_long_link_queue(&self) -> bool {
+        self.round_trip_us.saturating_sub(self.min_round_trip_us) > MIN_LONG_QUEUE_DELAY_US
+    }
+
     /// Returns whether the link's loss may be that of one long outage, which says nothing about its present state.
     #[inline]
     pub fn has_recent_outage(&self, now_us: u64) -> bool {
         now_us < self.outage_loss_end_us || now_us >= self.last_echo_us + MAX_SILENCE_US
+    }
+
+    /// Returns whether the peer has been paused for over a fifth of the last seconds.
+    pub fn is_pausing_often(&self, now_us: u64) -> bool {
+        self.pauses.is_pausing_often(now_us)
     }
 
     /// Returns whether the peer is live and not draining.
@@ -152,8 +169,10 @@ impl FailureDetector {
                 last_live_us: now_us + FIRST_CONTACT_GRACE_US + 2 * round_trip_us,
                 timeout: SuspicionTimeout::new(now_us),
                 clock: PeerClock::default(),
+                pauses: PauseHistory::default(),
                 suspected_since_us: None,
                 last_echo_us: now_us,
+                last_contact_time_us: now_us,
                 outage_loss_end_us: 0,
                 unreliable_until_us: 0,
                 next_unreliable_notice_us: 0,
@@ -166,6 +185,7 @@ impl FailureDetector {
                 utilization: 0,
                 last_unhealthy_us: None,
                 round_trip_us: 0,
+                latest_round_trip_us: 0,
                 min_round_trip_us: u64::MAX,
                 has_good_link: false,
                 has_colocated_players: false,
@@ -267,6 +287,9 @@ impl FailureDetector {
         let Some(peer) = self.peers.get_mut(&sender.id) else { return };
         (peer.condition, peer.has_good_link) = (heartbeat.condition, heartbeat.has_good_link);
         (peer.utilization, peer.has_colocated_players) = (heartbeat.utilization, heartbeat.has_colocated_players);
+        if let Some(previous_us) = peer.clock.get_latest_time_us() {
+            peer.pauses.record_gap(now_us, (heartbeat.clock_us.wrapping_sub(previous_us) as i32).max(0) as u64);
+        }
         if let Some(jump_us) = peer.clock.handle_heartbeat(now_us, heartbeat.clock_us) {
             self.clock_jump_us = Some(jump_us).filter(|_| now_us < self.stall_end_us + MAX_SILENCE_US);
         }
@@ -280,6 +303,7 @@ impl FailureDetector {
         if self.has_hung_disk || heartbeat.condition.has_hung_disk {
             return;
         }
+        peer.last_contact_time_us = now_us;
         let Some(echo) = heartbeat.echo else {
             if peer.has_echoed {
                 peer.echo_lost_us.get_or_insert(now_us);
@@ -319,6 +343,28 @@ impl FailureDetector {
         }
     }
 
+    /// A stall of the local node is a silence of all peers.
+    fn find_failover_cost(&self, now_us: u64) -> FailoverCost {
+        if self.is_overloaded {
+            FailoverCost::Overload
+        } else if self.holds_for_most_peers(now_us, |peer| peer.timeout.is_noisy(now_us)) {
+            FailoverCost::Noise
+        } else {
+            FailoverCost::Low
+        }
+    }
+
+    /// Returns whether `predicate` holds for over half of the peers that have echoed and are not in an outage.
+    fn holds_for_most_peers(&self, now_us: u64, predicate: impl Fn(&Peer) -> bool) -> bool {
+        let peers = self.get_peers().filter(|peer| peer.has_echoed && now_us < peer.last_echo_us + MAX_SILENCE_US);
+        2 * peers.clone().filter(|peer| predicate(peer)).count() > peers.count()
+    }
+
+    /// Returns whether the links to most peers have a queue, which any copy of a replica would lengthen.
+    pub fn is_congested(&self, now_us: u64) -> bool {
+        self.holds_for_most_peers(now_us, Peer::has_link_queue)
+    }
+
     /// Sends the heartbeats that are due, and suspects the peers that are overdue.
     #[inline]
     pub fn advance(&mut self, now_us: u64, transport: &mut PeerTransport) {
@@ -334,9 +380,7 @@ impl FailureDetector {
         });
         let mut deadline_us = u64::MAX;
         (self.max_round_trip_us, self.max_timeout_us) = (None, 0);
-        // Colocated players cost far more on another machine, so a needless failover is not cheap there.
-        let can_take_over =
-            !(self.is_overloaded || transport.get_condition().is_unhealthy || transport.has_colocated_players());
+        let local_cost = self.find_failover_cost(now_us);
         // Two boots of one node share an address, so the monitored peers go last and decide the link's flag.
         for is_monitored in [false, true] {
             for peer in self.peers.values_mut().filter(|peer| (now_us < peer.monitored_until_us) == is_monitored) {
@@ -346,7 +390,12 @@ impl FailureDetector {
                 }
                 let round_trip_us = peer.has_echoed.then_some(peer.round_trip_us.min(MAX_ROUND_TRIP_US));
                 self.max_round_trip_us = self.max_round_trip_us.max(round_trip_us);
-                let timeout_us = peer.timeout.get_timeout_us(now_us, can_take_over);
+                let cost = match local_cost {
+                    _ if peer.has_colocated_players => FailoverCost::ColocatedPlayers,
+                    FailoverCost::Low if transport.is_lossy(peer.member.peer_address) => FailoverCost::Noise,
+                    cost => cost,
+                };
+                let timeout_us = peer.timeout.get_timeout_us(now_us, cost);
                 self.max_timeout_us = self.max_timeout_us.max(timeout_us);
                 if let Some(lost_us) = peer.echo_lost_us
                     && now_us >= (lost_us + MIN_ECHO_LOSS_US).max(self.stall_end_us + MAX_SILENCE_US)

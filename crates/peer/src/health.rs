@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use framelog_protocol::Zone;
 
-use crate::failure_detector::{FailureDetector, Peer};
+use crate::failure_detector::{FailureDetector, MIN_QUEUE_DELAY_US, Peer};
+use crate::pause_history::PauseHistory;
 use crate::transport::PeerTransport;
 
 /// Lateness beyond this is a stall; less is ordinary scheduling and batching.
@@ -62,8 +63,12 @@ pub struct Health {
     /// The windows that have ended during that sync. A pause of the whole process adds only one.
     sync_window_count: u32,
     bad_links_since_us: Option<u64>,
+    /// The shortest of the peers' latest round trips when the links became bad, and by how much it has grown since.
+    first_bad_round_trip_us: u64,
+    queue_growth_us: u64,
     /// The shortest round trip to each other zone since this node started.
     min_round_trips_us: BTreeMap<Zone, u64>,
+    pauses: PauseHistory,
     stalls: Symptom,
     slow_io: Symptom,
 }
@@ -76,6 +81,16 @@ impl Health {
         self.max_lateness_us = self.max_lateness_us.max(lateness_us);
         self.has_stalled |= lateness_us > STALL_THRESHOLD_US;
         lateness_us.saturating_sub(STALL_THRESHOLD_US)
+    }
+
+    /// Notes a stall of `stall_us` that has ended at `now_us`.
+    pub fn record_stall(&mut self, now_us: u64, stall_us: u64) {
+        self.pauses.record_gap(now_us, stall_us + STALL_THRESHOLD_US);
+    }
+
+    /// Returns whether the node pauses again and again, and keeps its rooms only because its players are colocated.
+    pub fn is_pausing_with_local_players(&self, now_us: u64) -> bool {
+        self.has_colocated_players && self.pauses.is_pausing_often(now_us)
     }
 
     /// Returns the greatest lateness since the previous call.
@@ -151,6 +166,12 @@ impl Health {
             && !is_only_distant
             && !self.has_colocated_players
             && live_peers.any(|peer| peer.has_good_link);
+        let samples_us = detector.get_peers().filter(|peer| peer.is_staying()).map(|peer| peer.latest_round_trip_us);
+        let sample_us = samples_us.min().unwrap_or(0);
+        if self.bad_links_since_us.is_none() {
+            (self.first_bad_round_trip_us, self.queue_growth_us) = (sample_us, 0);
+        }
+        self.queue_growth_us = self.queue_growth_us.max(sample_us.saturating_sub(self.first_bad_round_trip_us));
         transport.has_good_link = has_good_link;
         self.bad_links_since_us = has_bad_links.then_some(self.bad_links_since_us.unwrap_or(now_us));
     }
@@ -158,7 +179,9 @@ impl Health {
     /// Returns whether the node hands over its leadership without waiting for bad windows. Unlike a slow disk, bad links delay
     /// each of a leader's commits.
     pub fn has_bad_links(&self, now_us: u64) -> bool {
-        self.bad_links_since_us.is_some_and(|since_us| now_us >= since_us + BAD_DURATION_US)
+        // If all links fill at once, the peers' reports of that are queued too.
+        let delay_us = BAD_DURATION_US + if self.queue_growth_us > MIN_QUEUE_DELAY_US { WINDOW_US } else { 0 };
+        self.bad_links_since_us.is_some_and(|since_us| now_us >= since_us + delay_us)
     }
 
     /// Returns whether the sync in progress has taken over a second.
@@ -176,6 +199,10 @@ impl Health {
         self.sync_duration_us
     }
 
+    pub fn is_low_on_disk_space(&self) -> bool {
+        self.is_low_on_disk_space
+    }
+
     pub fn has_hung_disk(&self) -> bool {
         self.sync_window_count >= HUNG_WINDOW_COUNT
     }
@@ -191,6 +218,11 @@ impl Health {
 
     pub fn was_recently_overloaded(&self, now_us: u64) -> bool {
         now_us < self.stalls.present_until_us
+    }
+
+    /// Returns whether the node's CPU, disk or links have recently been too slow, which more rooms can cause in any node.
+    pub fn is_slow(&self, now_us: u64) -> bool {
+        self.was_recently_overloaded(now_us) || now_us < self.slow_io.present_until_us || self.has_bad_links(now_us)
     }
 
     pub fn is_unhealthy(&self, now_us: u64) -> bool {

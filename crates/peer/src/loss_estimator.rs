@@ -11,7 +11,8 @@ const HEAVY_LOSS_SHARE: f32 = 0.5;
 /// A longer gap is an outage, which the failure detector handles. It must not mark the link for long afterwards.
 const MAX_COUNTED_GAP: u64 = 8;
 /// A gap counts as loss after one to two of these periods, because a burst may arrive in any order. Counted at once, a
-/// reordered burst looks like heavy loss, and followers replace a good leader. See journal/reordering-is-not-loss.md.
+/// reordered burst looks like heavy loss, and followers replace a good leader. See
+/// journal/failover/reordering-is-not-loss.md.
 const PERIOD_US: u64 = HEARTBEAT_INTERVAL_US / 2;
 
 #[derive(Clone, Copy, Debug, Default)]

@@ -2,7 +2,9 @@
 //!
 //! Padding makes a path that drops only large datagrams fail completely, so that it does not look alive through its
 //! heartbeats. It also multiplies the link's bytes, which sustains a congestion. It therefore pauses as soon as a padded
-//! datagram has arrived. See journal/overload-cascade.md.
+//! datagram has arrived, and stops while the link has a queue. See journal/scale/overload-cascade.md.
+
+use crate::failure_detector::MIN_QUEUE_DELAY_US;
 
 /// Padding lasts about one round trip, and a pause this many, within the bounds below.
 const PAUSE_ROUND_TRIP_COUNT: u64 = 16;
@@ -11,7 +13,7 @@ const MIN_PAUSE_US: u64 = 100_000;
 const MAX_PAUSE_US: u64 = 5_000_000;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub(crate) enum LossPadding {
+enum Phase {
     #[default]
     Idle,
     /// The heartbeats from `first_sequence` on are in padded datagrams.
@@ -21,6 +23,12 @@ pub(crate) enum LossPadding {
     Paused {
         end_us: u64,
     },
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct LossPadding {
+    phase: Phase,
+    min_round_trip_us: Option<u64>,
 }
 
 impl LossPadding {
@@ -33,25 +41,30 @@ impl LossPadding {
         reports_loss: bool,
         (received_sequence, sent_sequence): (u64, u64),
     ) {
-        *self = match *self {
-            Self::Paused { end_us } if now_us < end_us => return,
-            Self::Active { first_sequence } if received_sequence >= first_sequence => Self::Paused {
+        // A heartbeat without an echo has a round trip of 0.
+        if round_trip_us > 0 && self.min_round_trip_us.is_none_or(|min_us| round_trip_us < min_us) {
+            self.min_round_trip_us = Some(round_trip_us);
+        }
+        let has_queue = self.min_round_trip_us.is_some_and(|min_us| round_trip_us > min_us + MIN_QUEUE_DELAY_US);
+        self.phase = match self.phase {
+            Phase::Paused { end_us } if now_us < end_us => return,
+            Phase::Active { first_sequence } if received_sequence >= first_sequence => Phase::Paused {
                 end_us: now_us + (PAUSE_ROUND_TRIP_COUNT * round_trip_us).clamp(MIN_PAUSE_US, MAX_PAUSE_US),
             },
-            _ if !reports_loss => Self::Idle,
-            Self::Active { .. } => return,
-            _ => Self::Active { first_sequence: sent_sequence + 1 },
+            _ if !reports_loss || has_queue => Phase::Idle,
+            Phase::Active { .. } => return,
+            _ => Phase::Active { first_sequence: sent_sequence + 1 },
         };
     }
 
     #[inline]
     pub fn is_active(self) -> bool {
-        matches!(self, Self::Active { .. })
+        matches!(self.phase, Phase::Active { .. })
     }
 
     /// Returns whether a full-size datagram has recently arrived despite the loss.
     pub fn is_paused(self) -> bool {
-        matches!(self, Self::Paused { .. })
+        matches!(self.phase, Phase::Paused { .. })
     }
 }
 

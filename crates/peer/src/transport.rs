@@ -18,7 +18,7 @@ use crate::loss_padding::LossPadding;
 use crate::message::{Condition, Echo, Heartbeat, PeerMessage};
 use crate::unconfirmed_messages::UnconfirmedMessages;
 
-pub(crate) const HEARTBEAT_INTERVAL_US: u64 = 10_000;
+pub const HEARTBEAT_INTERVAL_US: u64 = 10_000;
 /// A heartbeat is echoed for this long. Afterwards the peer learns that this node does not hear it.
 pub(crate) const ECHO_LIFETIME_US: u64 = 50_000;
 /// A link names its ends until it is this old. Before that, the peer's echoes may be of the link that it replaced.
@@ -39,7 +39,7 @@ const HANDSHAKE_TIMEOUT_US: u64 = 5_000_000;
 const RETAINED_QUEUE_BYTES: usize = 32 << 10;
 
 /// The catch-up bytes that may go to a peer after its latest heartbeat, about 1 ms of its work. A peer sends heartbeats
-/// only between turns, so all its leaders together cannot outrun it. See journal/catch-up-flood.md.
+/// only between turns, so all its leaders together cannot outrun it. See journal/placement/catch-up-flood.md.
 const CATCH_UP_CREDIT_BYTES: u32 = 64 << 10;
 
 pub enum HandshakeEvent {
@@ -88,6 +88,7 @@ struct OutboundLink {
     probe_datagram_count: u8,
     next_probe_us: u64,
     sealer: PeerSealer,
+    has_old_key: bool,
     sealer_created_us: u64,
     /// When `sealer` is replaced, unless the peer echoes a heartbeat before.
     renewal_us: u64,
@@ -157,6 +158,16 @@ impl PeerTransport {
         self.has_colocated_players
     }
 
+    /// Each outbound link is replaced before its next datagram, if the secret that seals has changed. The inbound links of
+    /// a removed secret are closed.
+    pub fn set_key_ring(&mut self, now_us: u64, key_ring: KeyRing) {
+        self.outbound.values_mut().for_each(|link| link.has_old_key = !link.sealer.has_active_key(&key_ring));
+        for (link_id, link) in self.inbound.extract_if(|_, link| !link.opener.has_key_in(&key_ring)) {
+            self.closed_links.insert(now_us, link_id, link.opener.get_highest_sequence());
+        }
+        self.key_ring = key_ring;
+    }
+
     /// Advertises a drain from now on.
     pub fn begin_drain(&mut self) {
         self.condition.is_draining = true;
@@ -207,16 +218,17 @@ impl PeerTransport {
                 probe_datagram_count: 0,
                 next_probe_us: now_us + PATH_PROBE_INTERVAL_US,
                 sealer,
+                has_old_key: false,
                 sealer_created_us: now_us,
                 renewal_us: now_us + UNECHOED_LINK_LIFETIME_US,
             })
         });
         if link.plaintext.is_empty() {
-            if link.sealer.is_exhausted() || now_us >= link.renewal_us {
+            if std::mem::take(&mut link.has_old_key) || link.sealer.is_exhausted() || now_us >= link.renewal_us {
                 link.sealer = PeerSealer::new(&self.key_ring, self.link_ids.generate_id());
                 (link.sealer_created_us, link.renewal_us) = (now_us, now_us + UNECHOED_LINK_LIFETIME_US);
             }
-            let recent = link.heard.filter(|(_, _, heard_us)| now_us < heard_us + ECHO_LIFETIME_US);
+            let recent = link.heard.filter(|(_, _, contact_time_us)| now_us < contact_time_us + ECHO_LIFETIME_US);
             self.heartbeat_sequence += 1;
             let heartbeat = Heartbeat {
                 sequence: self.heartbeat_sequence,
@@ -228,9 +240,9 @@ impl PeerTransport {
                 has_good_link: self.has_good_link,
                 has_colocated_players: self.has_colocated_players,
                 clock_us: now_us as u32,
-                echo: recent.map(|(member_id, clock_us, heard_us)| Echo {
+                echo: recent.map(|(member_id, clock_us, contact_time_us)| Echo {
                     boot_id: member_id.boot_id,
-                    clock_us: clock_us.wrapping_add(now_us.saturating_sub(heard_us) as u32),
+                    clock_us: clock_us.wrapping_add(now_us.saturating_sub(contact_time_us) as u32),
                 }),
             };
             if recent.is_none() || !link.is_echoed || now_us < link.sealer_created_us + MIN_CONFIRMED_LINK_AGE_US {
@@ -445,7 +457,8 @@ impl PeerTransport {
         }
     }
 
-    /// Returns whether a peer has had a heartbeat that this boot does not remember sending. See journal/memory-snapshots.md.
+    /// Returns whether a peer has had a heartbeat that this boot does not remember sending. See
+    /// journal/recovery/memory-snapshots.md.
     #[inline]
     pub fn is_rolled_back(&self) -> bool {
         self.is_rolled_back

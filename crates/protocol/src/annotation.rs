@@ -8,6 +8,8 @@ use crate::{DecodeError, INTERNAL_ENTRY_TAG, Reader, SeatSet, Writer};
 const PREFIX: [u8; 2] = [INTERNAL_ENTRY_TAG, 0];
 const FRAME_TIMING: u8 = 0;
 const SILENCE: u8 = 1;
+const REPORT: u8 = 2;
+const SUPERVISION: u8 = 3;
 
 /// How the times of frames deviate from the tick rate. On the *log's clock*, a frame's time is its number of ticks plus
 /// the sum of all earlier shifts.
@@ -28,9 +30,16 @@ pub enum Annotation {
         seats: SeatSet,
         frame_count: u32,
     },
+    /// The header of a [`ReportAnnotation`](crate::ReportAnnotation).
+    Report,
+    /// The header of a [`Supervision`](crate::Supervision).
+    Supervision,
 }
 
 impl Annotation {
+    pub(crate) const REPORT_HEADER: [u8; 3] = [PREFIX[0], PREFIX[1], REPORT];
+    pub(crate) const SUPERVISION_HEADER: [u8; 3] = [PREFIX[0], PREFIX[1], SUPERVISION];
+
     pub fn encode(&self, writer: &mut impl Writer) {
         writer.write_bytes(&PREFIX);
         match *self {
@@ -44,6 +53,8 @@ impl Annotation {
                 writer.write_varint(seats.0);
                 writer.write_varint(frame_count);
             }
+            Self::Report => writer.write_u8(REPORT),
+            Self::Supervision => writer.write_u8(SUPERVISION),
         }
     }
 
@@ -59,6 +70,8 @@ impl Annotation {
                 commit_delay_ms: reader.read_varint()?,
             }),
             SILENCE => Self::Silence { seats: SeatSet(reader.read_varint()?), frame_count: reader.read_varint()? },
+            REPORT => Self::Report,
+            SUPERVISION => Self::Supervision,
             _ => return Err(DecodeError::Invalid("annotation kind")),
         })
     }

@@ -1,9 +1,9 @@
 //! How often a player and its leader exchange datagrams. Both derive it from the room's settings and the player's slack.
 //!
 //! A frame in which no roommate's input changed was predicted rightly, so receiving it later deepens no rollback. It
-//! only uses up slack. See `journal/deferred-frames.md`.
+//! only uses up slack. See `journal/performance/deferred-frames.md`.
 
-use crate::{Entry, RoomSettings, SeatSet, split_entries};
+use crate::{FrameDelta, Reader, RoomSettings, SeatSet};
 
 /// The frames of this time may be deferred. With more, the latency of all frames exceeds the round trip by over 30 ms.
 const MAX_DEFERRAL_US: u32 = 20_000;
@@ -11,6 +11,10 @@ const MAX_DEFERRAL_US: u32 = 20_000;
 const MIN_DEFERRAL_SLACK_US: u32 = 150_000;
 /// A player with slack needs a timing report only this often. With fewer, its clock follows a route change late.
 const TIMING_INTERVAL_US: u32 = 25_000;
+
+/// How much longer a leader may be silent before a player's messages to the followers ask for answers. Until then
+/// it sends standby copies, which are as good for a failover. See `journal/performance/downlink-bytes.md`.
+pub const SILENCE_GRACE_US: u64 = 33_000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Cadence {
@@ -30,6 +34,11 @@ impl Cadence {
             frames_per_datagram: settings.frames_per_datagram as u8,
             deferrable_frame_count: (frame_count - frame_count % settings.frames_per_datagram) as u8,
         }
+    }
+
+    #[inline]
+    pub fn get_frames_per_datagram(self) -> u32 {
+        self.frames_per_datagram.into()
     }
 
     /// Returns the time between two of the player's datagrams.
@@ -63,16 +72,30 @@ impl Cadence {
     }
 }
 
+/// Returns `settings` with as many frames per datagram as fit `group_duration_us`, if that is more.
+#[inline]
+pub fn apply_frame_groups(settings: &RoomSettings, group_duration_us: u64) -> RoomSettings {
+    if group_duration_us == 0 {
+        return *settings;
+    }
+    let frame_count = group_duration_us * u64::from(settings.tick_hz) / 1_000_000;
+    settings.with_frames_per_datagram(settings.frames_per_datagram.max(1 << frame_count.max(1).ilog2()))
+}
+
 /// Returns how many of the first `max_count` entries of `stream` are frames that change nothing but the inputs of
 /// `local_seats`, up to the first that is not.
 #[inline]
 pub fn count_predictable_frames(stream: &[u8], local_seats: SeatSet, max_count: u32) -> u32 {
-    let entries = split_entries(stream).take(max_count as usize).map(|payload| payload.and_then(Entry::decode));
-    entries
-        .take_while(|entry| {
-            matches!(entry, Ok(Entry::Frame(delta)) if delta.kinds.is_none() && delta.changed_seats.is_subset(local_seats))
-        })
-        .count() as u32
+    let (mut reader, mut count) = (Reader::new(stream), 0);
+    while count < max_count
+        && let Ok(payload) = reader.read_prefixed()
+        && let Some(Ok(delta)) = FrameDelta::decode(payload)
+        && delta.kinds.is_none()
+        && delta.changed_seats.is_subset(local_seats)
+    {
+        count += 1;
+    }
+    count
 }
 
 #[cfg(test)]
@@ -88,7 +111,7 @@ mod tests {
     }
 
     #[test]
-    fn a_roommates_change_a_missed_input_and_an_event_are_not_predictable() {
+    fn another_players_change_a_missed_input_and_an_event_are_not_predictable() {
         let (unchanged, local_change) = ([1, 1], [2, 0b101, 7]);
         for other_entry in [&[2, 0b1001, 7][..], &[2, 0b11, 1], &[1, 4]] {
             let stream = [&unchanged[..], &local_change, other_entry, &unchanged].concat();

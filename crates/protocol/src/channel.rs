@@ -17,6 +17,8 @@ pub const MAX_MESSAGE_BYTES: usize = MAX_DATAGRAM_BYTES - UPSTREAM_OVERHEAD_BYTE
 /// A client opens a new connection long before half that range is lost in a row.
 const SEQUENCE_BITS: u32 = 14;
 const SEQUENCE_MASK: u16 = (1 << SEQUENCE_BITS) - 1;
+/// A duplicate must be within this many sequence numbers of the highest.
+const MAX_DUPLICATE_AGE: u32 = 128;
 
 /// The first byte of a datagram between a client and a server. That of a channel's datagram also has sequence bits.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -28,6 +30,8 @@ pub enum PacketKind {
     Upstream = 0x80,
     Downstream = 0xc0,
     UnknownConnection = 6,
+    Ping = 10,
+    Pong = 11,
 }
 
 impl PacketKind {
@@ -39,6 +43,8 @@ impl PacketKind {
             3 => Some(Self::VersionMismatch),
             6 => Some(Self::UnknownConnection),
             7 => Some(Self::UnknownSecret),
+            10 => Some(Self::Ping),
+            11 => Some(Self::Pong),
             0x80..0xc0 => Some(Self::Upstream),
             0xc0.. => Some(Self::Downstream),
             _ => None,
@@ -154,6 +160,22 @@ impl Channel {
     /// A rejected datagram is left unchanged, so it can be tried on another channel.
     #[inline]
     pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Result<(u32, &'a [u8]), OpenError> {
+        let (direction, sequence, sealed) = self.split_header(datagram)?;
+        Ok((sequence, self.replay_window.open(&self.cipher, direction, sequence, sealed)?))
+    }
+
+    /// Like [`Self::open`], for a copy of a recent datagram that was opened before. Anyone may have sent that copy.
+    pub fn open_duplicate<'a>(&self, datagram: &'a mut [u8]) -> Result<(u32, &'a [u8]), OpenError> {
+        let (direction, sequence, sealed) = self.split_header(datagram)?;
+        match self.get_highest_received_sequence().checked_sub(sequence) {
+            Some(..MAX_DUPLICATE_AGE) => Ok((sequence, self.cipher.open(direction, sequence, sealed)?)),
+            _ => Err(OpenError::Replayed),
+        }
+    }
+
+    /// Returns the direction, the sequence number and the sealed message of a datagram from the other end.
+    #[inline]
+    fn split_header<'a>(&self, datagram: &'a mut [u8]) -> Result<(Direction, u32, &'a mut [u8]), OpenError> {
         let (direction, (low_bits, mut reader)) = match self.send_direction {
             Direction::FromInitiator => {
                 (Direction::FromResponder, PacketKind::Downstream.read_sequence_header(datagram)?)
@@ -167,7 +189,7 @@ impl Channel {
         }
         let sequence = expand_sequence(low_bits, self.replay_window.highest_sequence);
         let body_start = datagram.len() - reader.get_remaining().len();
-        Ok((sequence, self.replay_window.open(&self.cipher, direction, sequence, &mut datagram[body_start..])?))
+        Ok((direction, sequence, &mut datagram[body_start..]))
     }
 }
 

@@ -4,7 +4,7 @@
 //! direction. No restart, old disk or reused token can therefore repeat a key and nonce pair.
 //!
 //! A datagram is encrypted and then authenticated, under two nonces. The cipher's combined mode would be faster, but
-//! cannot verify a tag shorter than 16 bytes. See `journal/cipher.md`.
+//! cannot verify a tag shorter than 16 bytes. See `journal/performance/cipher.md`.
 
 use aegis::aegis128l::{Aegis128L, Key};
 use constant_time_eq::constant_time_eq_n;

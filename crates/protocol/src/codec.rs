@@ -93,17 +93,15 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads a varint that must fit `T`.
-    #[inline]
+    #[inline(always)]
     pub fn read_varint<T: TryFrom<u64>>(&mut self) -> Result<T, DecodeError> {
-        let mut value = 0u64;
-        for shift in (0..64).step_by(7) {
-            let byte = self.read_u8()?;
-            value |= u64::from(byte & 0x7f) << shift;
-            if byte < 0x80 {
-                return T::try_from(value).map_err(|_| DecodeError::Invalid("varint range"));
-            }
-        }
-        Err(DecodeError::Invalid("varint length"))
+        let value;
+        (value, self.remaining) = match self.remaining {
+            [low @ ..0x80, remaining @ ..] => (u64::from(*low), remaining),
+            [low, high @ ..0x80, remaining @ ..] => (u64::from(low & 0x7f) | u64::from(*high) << 7, remaining),
+            bytes => split_long_varint(bytes)?,
+        };
+        T::try_from(value).map_err(|_| DecodeError::Invalid("varint range"))
     }
 
     #[inline]
@@ -113,7 +111,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads a varint length and then that many bytes.
-    #[inline]
+    #[inline(always)]
     pub fn read_prefixed(&mut self) -> Result<&'a [u8], DecodeError> {
         let byte_count = self.read_varint()?;
         self.read_bytes(byte_count)
@@ -153,6 +151,20 @@ impl<'a> Reader<'a> {
         };
         Ok(SocketAddr::new(ip, self.read_u16()?))
     }
+}
+
+/// Returns the varint at the start of `bytes`, and the bytes after it.
+#[inline(never)]
+fn split_long_varint(bytes: &[u8]) -> Result<(u64, &[u8]), DecodeError> {
+    let (mut reader, mut value) = (Reader::new(bytes), 0u64);
+    for shift in (0..64).step_by(7) {
+        let byte = reader.read_u8()?;
+        value |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok((value, reader.remaining));
+        }
+    }
+    Err(DecodeError::Invalid("varint length"))
 }
 
 /// The encoding counterpart of [`Reader`].

@@ -4,12 +4,14 @@
 //! starts at or before its own length and its hash matches the client's own chain. It keeps a later one, and reports
 //! the gap.
 
+mod compact;
 mod steady;
 
+pub use self::compact::StreamBuffer;
 use crate::codec::combine_flags;
 use crate::{AddressList, DecodeError, MAX_MESSAGE_BYTES, Reader, Writer};
 
-// Bit 0, or the next two together, mark a message of the form of `steady`, which has no other flags.
+// Bit 0, or the next two together, mark a message of the form of `steady` or `compact`, which has no other flags.
 const IS_LEADER: u32 = 1 << 1;
 const HAS_LIVE_LEADER: u32 = 1 << 2;
 const IS_SEATED: u32 = 1 << 3;
@@ -20,7 +22,7 @@ const HAS_UPSTREAM_LOSS: u32 = 1 << 7;
 const HAS_REPLICAS: u32 = 1 << 8;
 const HAS_PATH_CHALLENGE: u32 = 1 << 9;
 /// Only servers of earlier releases set it. Its field is skipped.
-const HAS_WITNESS_REQUEST: u32 = 1 << 10;
+const HAS_PREFIX_REQUEST: u32 = 1 << 10;
 const HAS_REFUSAL: u32 = 1 << 11;
 const HAS_UNAVAILABLE_TIME: u32 = 1 << 12;
 const HAS_EPOCH: u32 = 1 << 13;
@@ -28,6 +30,12 @@ const IS_THROTTLED: u32 = 1 << 14;
 const HAS_RECEIPT: u32 = 1 << 15;
 // Bits 16 to 18 must stay clear, because shipped clients act on them.
 const HAS_TRANSFER: u32 = 1 << 20;
+const DECLINES_COPIES: u32 = 1 << 21;
+/// Three bits hold the base-2 logarithm of `frames_per_datagram`.
+const GROUP_EXPONENT_SHIFT: u32 = 22;
+const GROUP_EXPONENT_MASK: u32 = 0b111;
+const STEADY_FIELD_FLAGS: u32 = HAS_TIMING | HAS_ENTRIES | HAS_RECEIPT;
+const COMPACT_FIELD_FLAGS: u32 = STEADY_FIELD_FLAGS | HAS_CHECKSUM_ACKNOWLEDGEMENT | HAS_UPSTREAM_LOSS;
 
 const ROOM_TIME_UNIT_US: i64 = 32;
 const HOLD_TIME_UNIT_US: u64 = 256;
@@ -43,7 +51,7 @@ pub enum Refusal {
     Superseded,
     #[error("the room has ended")]
     RoomEnded,
-    #[error("the token has reached its limit of sessions")]
+    #[error("the token has reached its limit of sessions, or the servers have no capacity for another spectator")]
     TooManySessions,
     #[error("the player was kicked from the seat")]
     Kicked,
@@ -114,10 +122,14 @@ impl Timing {
         Ok(Self {
             echoed_sequence: reader.read_u16()?,
             schedule_id: reader.read_u8()?,
-            arrival_room_time_us: (reader.read_signed_varint()?.checked_mul(ROOM_TIME_UNIT_US))
-                .ok_or(DecodeError::Invalid("room time"))?,
+            arrival_room_time_us: Self::read_room_time_us(reader)?,
             hold_time_us: u64::from(reader.read_varint::<u32>()?) * HOLD_TIME_UNIT_US,
         })
+    }
+
+    #[inline]
+    fn read_room_time_us(reader: &mut Reader) -> Result<i64, DecodeError> {
+        reader.read_signed_varint()?.checked_mul(ROOM_TIME_UNIT_US).ok_or(DecodeError::Invalid("room time"))
     }
 }
 
@@ -158,6 +170,11 @@ pub struct Downstream<'a> {
     pub upstream_loss_mask: u16,
     /// The sender has held entries back for its own reasons, so the client's backlog is no measure of its downlink.
     pub is_throttled: bool,
+    /// A power of two, if the leader is overloaded and closes frames in groups of this size. The client should then send
+    /// once for each group.
+    pub frames_per_datagram: Option<u8>,
+    /// The leader asks for no standby copies, because it is overloaded or no other replica could take over.
+    pub declines_copies: bool,
     /// The frame of the next checksum that the leader expects. It answers a message with checksums.
     pub checksum_acknowledgement: Option<u32>,
     /// Present until the client echoes its version.
@@ -186,8 +203,7 @@ impl<'a> Downstream<'a> {
     }
 
     #[inline]
-    pub fn encode(&self, writer: &mut impl Writer) {
-        let has_unavailable_time = self.unavailable_s > 0 && self.entries.is_none();
+    fn get_flags(&self) -> u32 {
         let flags = [
             (self.role == ReplicaRole::Leader, IS_LEADER),
             (self.role == ReplicaRole::Follower, HAS_LIVE_LEADER),
@@ -199,14 +215,28 @@ impl<'a> Downstream<'a> {
             (self.replicas.is_some(), HAS_REPLICAS),
             (self.path_challenge.is_some(), HAS_PATH_CHALLENGE),
             (self.refusal.is_some(), HAS_REFUSAL),
-            (has_unavailable_time, HAS_UNAVAILABLE_TIME),
+            (self.unavailable_s > 0 && self.entries.is_none(), HAS_UNAVAILABLE_TIME),
             (self.upstream_loss_mask != 0, HAS_UPSTREAM_LOSS),
             (self.is_throttled, IS_THROTTLED),
             (self.receipt_tag.is_some(), HAS_RECEIPT),
             (!self.transfer.is_empty(), HAS_TRANSFER),
+            (self.declines_copies, DECLINES_COPIES),
         ];
-        let flags = combine_flags(flags);
-        if flags & !(HAS_TIMING | HAS_ENTRIES | HAS_RECEIPT) == IS_LEADER | IS_SEATED && steady::encode(self, writer) {
+        combine_flags(flags) | self.frames_per_datagram.map_or(0, u8::trailing_zeros) << GROUP_EXPONENT_SHIFT
+    }
+
+    /// Like [`Self::encode`], for a receiver that uses [`Self::decode_any_form`].
+    #[inline]
+    pub fn encode_shortest_form(&self, buffer: &mut Vec<u8>) {
+        if self.get_flags() & !COMPACT_FIELD_FLAGS != IS_LEADER | IS_SEATED || !compact::encode(self, buffer) {
+            self.encode(buffer);
+        }
+    }
+
+    #[inline]
+    pub fn encode(&self, writer: &mut impl Writer) {
+        let flags = self.get_flags();
+        if flags & !STEADY_FIELD_FLAGS == IS_LEADER | IS_SEATED && steady::encode(self, writer) {
             return;
         }
         writer.write_varint(flags);
@@ -233,7 +263,7 @@ impl<'a> Downstream<'a> {
         if let Some(refusal) = self.refusal {
             writer.write_u8(refusal as u8);
         }
-        if has_unavailable_time {
+        if flags & HAS_UNAVAILABLE_TIME != 0 {
             writer.write_varint(self.unavailable_s);
         }
         if let Some(span) = self.entries {
@@ -247,6 +277,20 @@ impl<'a> Downstream<'a> {
         }
         if let Some(tag) = self.receipt_tag {
             writer.write_u32(tag);
+        }
+    }
+
+    /// Like [`Self::decode`], and also reads the compact form, whose entries it restores in `stream`. `sent_sequence`
+    /// is that of the receiver's latest datagram on this connection.
+    #[inline]
+    pub fn decode_any_form(
+        message: &'a [u8],
+        sent_sequence: u16,
+        stream: &'a mut StreamBuffer,
+    ) -> Result<Self, DecodeError> {
+        match message.first() {
+            Some(byte) if compact::is_header(*byte) => compact::decode(message, sent_sequence, stream),
+            _ => Self::decode(message),
         }
     }
 
@@ -275,13 +319,16 @@ impl<'a> Downstream<'a> {
             timing: reader.read_if(has_flag(HAS_TIMING), Timing::decode)?,
             upstream_loss_mask: reader.read_if(has_flag(HAS_UPSTREAM_LOSS), Reader::read_varint)?.unwrap_or(0),
             is_throttled: has_flag(IS_THROTTLED),
+            frames_per_datagram: Some(1 << (flags >> GROUP_EXPONENT_SHIFT & GROUP_EXPONENT_MASK))
+                .filter(|frame_count| *frame_count > 1),
+            declines_copies: has_flag(DECLINES_COPIES),
             checksum_acknowledgement: reader.read_if(has_flag(HAS_CHECKSUM_ACKNOWLEDGEMENT), Reader::read_varint)?,
             replicas: reader.read_if(has_flag(HAS_REPLICAS), |reader| {
                 Ok(ReplicaList { version: reader.read_u8()?, addresses: AddressList::decode(reader)? })
             })?,
             path_challenge: reader.read_if(has_flag(HAS_PATH_CHALLENGE), Reader::read_u32)?,
             refusal: {
-                reader.read_if(has_flag(HAS_WITNESS_REQUEST), Reader::read_u64)?;
+                reader.read_if(has_flag(HAS_PREFIX_REQUEST), Reader::read_u64)?;
                 reader.read_if(has_flag(HAS_REFUSAL), Refusal::decode)?
             },
             unavailable_s: match has_flag(HAS_UNAVAILABLE_TIME) && !has_flag(HAS_ENTRIES) {

@@ -6,6 +6,7 @@
 use arrayvec::ArrayVec;
 
 use crate::action::{read_bounded, read_text};
+use crate::report::read_player_ids;
 use crate::{
     Action, DecodeError, LeaderPreference, MAX_COMMAND_BYTES, MAX_METADATA_BYTES, MAX_SEAT_COUNT, Reader, RoomSettings,
     SeatSet, SessionId, Writer,
@@ -33,6 +34,8 @@ const LEADER_PREFERENCE_FLAG: u8 = 0x80;
 /// The same for metadata, which comes last.
 const METADATA_FLAG: u8 = 0x40;
 
+pub const MAX_NAMESPACE_BYTES: usize = 32;
+
 /// The content of entry 0.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct Creation {
@@ -46,6 +49,11 @@ pub struct Creation {
     pub leader_preference: Option<Box<LeaderPreference>>,
     /// The backend's text for the clients, of at most [`MAX_METADATA_BYTES`].
     pub metadata: Box<str>,
+    /// The backend's id for the first player of each seat, or none. A snapshot lacks them, as those of shipped clients do.
+    pub players: Vec<Box<str>>,
+    /// That of the API key, or empty. A snapshot lacks it too, and `idempotency_hash` covers it.
+    #[serde(skip)]
+    pub namespace: Box<str>,
 }
 
 impl Creation {
@@ -57,6 +65,8 @@ impl Creation {
             seat_groups: (0..settings.seat_count).map(SeatSet::from_seat).collect(),
             leader_preference: None,
             metadata: Box::default(),
+            players: Vec::new(),
+            namespace: Box::default(),
         }
     }
 
@@ -69,7 +79,19 @@ impl Creation {
     }
 
     pub fn encode(&self, writer: &mut impl Writer) {
-        self.settings.encode(writer);
+        self.encode_with_suffix(&self.players, &self.namespace, writer);
+    }
+
+    pub(crate) fn encode_with_suffix(&self, players: &[Box<str>], namespace: &str, writer: &mut impl Writer) {
+        let (mut player_ids, mut suffix) = (Vec::new(), Vec::new());
+        players.iter().for_each(|player_id| player_ids.write_prefixed(player_id.as_bytes()));
+        if !players.is_empty() || !namespace.is_empty() {
+            suffix.write_prefixed(&player_ids);
+        }
+        if !namespace.is_empty() {
+            suffix.write_prefixed(namespace.as_bytes());
+        }
+        self.settings.encode_with_suffix(&suffix, writer);
         writer.write_bytes(&self.idempotency_hash.to_le_bytes());
         let flag = if self.leader_preference.is_some() { LEADER_PREFERENCE_FLAG } else { 0 };
         writer.write_u8(self.seat_groups.len() as u8 | flag | if self.metadata.is_empty() { 0 } else { METADATA_FLAG });
@@ -81,9 +103,16 @@ impl Creation {
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let settings = RoomSettings::decode(reader)?;
+        let (settings, suffix) = RoomSettings::decode_with_suffix(reader)?;
         let idempotency_hash = u128::from_le_bytes(reader.read_array()?);
         let mut creation = Self { seat_groups: ArrayVec::new(), ..Self::new(settings, idempotency_hash) };
+        let suffix = &mut Reader::new(suffix);
+        if !suffix.is_empty() {
+            creation.players = read_player_ids(&mut Reader::new(suffix.read_prefixed()?))?;
+        }
+        if !suffix.is_empty() {
+            creation.namespace = read_text(suffix, MAX_NAMESPACE_BYTES, "namespace")?.into();
+        }
         let count_field = reader.read_u8()?;
         for _ in 0..count_field & !(LEADER_PREFERENCE_FLAG | METADATA_FLAG) {
             let group = SeatSet(reader.read_u16()?);
@@ -112,7 +141,7 @@ pub enum SlotKind {
 }
 
 /// The [`SlotKind`] of each seat, two bits each. The default is `Input` everywhere.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
 pub struct SlotKinds(u32);
 
 impl SlotKinds {
@@ -141,17 +170,22 @@ pub struct FrameDelta<'a> {
 
 impl<'a> FrameDelta<'a> {
     /// Returns `None` if `payload` is another entry than a frame: only a frame's header is odd.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn decode(payload: &'a [u8]) -> Option<Result<Self, DecodeError>> {
-        (payload.first()? & 1 == 1).then(|| {
-            let reader = &mut Reader::new(payload);
-            let header: u32 = reader.read_varint()?;
-            Ok(Self {
-                kinds: if header & 2 == 0 { None } else { Some(SlotKinds(reader.read_varint()?)) },
-                changed_seats: SeatSet(u16::try_from(header >> 2).map_err(|_| DecodeError::Invalid("changed seats"))?),
-                changed_inputs: reader.read_remaining(),
-            })
-        })
+        (payload.first()? & 1 == 1).then(
+            #[inline(always)]
+            || {
+                let reader = &mut Reader::new(payload);
+                let header: u32 = reader.read_varint()?;
+                Ok(Self {
+                    kinds: if header & 2 == 0 { None } else { Some(SlotKinds(reader.read_varint()?)) },
+                    changed_seats: SeatSet(
+                        u16::try_from(header >> 2).map_err(|_| DecodeError::Invalid("changed seats"))?,
+                    ),
+                    changed_inputs: reader.read_remaining(),
+                })
+            },
+        )
     }
 }
 
@@ -175,11 +209,13 @@ pub enum EndReason {
     Abandoned,
     /// More than half of the players submitted an outcome.
     Completed,
+    /// A creation started the room and did not register it, so it never had tokens.
+    Discarded,
 }
 
 impl EndReason {
     fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let reasons = [Self::FrameLimit, Self::Requested, Self::Abandoned, Self::Completed];
+        let reasons = [Self::FrameLimit, Self::Requested, Self::Abandoned, Self::Completed, Self::Discarded];
         reasons.get(usize::from(reader.read_u8()?)).copied().ok_or(DecodeError::Invalid("end reason"))
     }
 }
@@ -250,6 +286,12 @@ impl<'a> Entry<'a> {
     #[inline]
     pub fn is_frame(payload: &[u8]) -> bool {
         payload.first().is_some_and(|header| header & 1 == 1)
+    }
+
+    /// Returns whether `payload` is a frame whose slot kinds are those of the frame before it.
+    #[inline]
+    pub fn is_frame_with_same_kinds(payload: &[u8]) -> bool {
+        payload.first().is_some_and(|header| header & 3 == 1)
     }
 
     /// Writes the entry's payload.

@@ -31,6 +31,19 @@ impl Feature {
     }
 }
 
+/// A name that is no [`Feature`].
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("unknown feature {0:?}; expected one of {names}", names = Feature::ALL.map(Feature::get_name).join(", "))]
+pub struct UnknownFeature(String);
+
+impl std::str::FromStr for Feature {
+    type Err = UnknownFeature;
+
+    fn from_str(name: &str) -> Result<Self, UnknownFeature> {
+        Self::ALL.into_iter().find(|feature| feature.get_name() == name).ok_or_else(|| UnknownFeature(name.into()))
+    }
+}
+
 /// A set of features, one bit each. It keeps the bits of features that this build does not know.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(from = "Vec<Feature>", into = "Vec<Feature>")]

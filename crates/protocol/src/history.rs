@@ -2,8 +2,10 @@
 
 mod activity;
 mod input_ages;
+mod reporting;
 mod silence;
 mod snapshot;
+mod supervision;
 
 use arrayvec::ArrayVec;
 use smallvec::{SmallVec, smallvec};
@@ -12,9 +14,11 @@ use self::activity::Activity;
 pub use self::activity::{COMMAND_BURST_BYTES, COMMAND_BYTES_PER_S, Outcome};
 use self::input_ages::InputAges;
 use crate::input_difference::{apply_difference, get_difference_size, write_difference};
+use crate::report::ReportBuilder;
 use crate::{
     Creation, DecodeError, Desync, End, EndReason, Entry, FrameDelta, INITIAL_CHAIN_HASH, MAX_FRAME_INPUT_BYTES,
-    MAX_SEAT_COUNT, Reader, Refusal, RoomSettings, SeatSet, SessionId, SlotKind, SlotKinds, extend_chain_hash,
+    MAX_SEAT_COUNT, Reader, Refusal, RoomSettings, SeatSet, SessionId, SlotKind, SlotKinds, Supervision,
+    extend_chain_hash,
 };
 
 /// How often one token may claim its seats. Each relaunch of an app is one claim; a reconnect is none.
@@ -93,6 +97,9 @@ pub struct History {
     stop_reason: Option<EndReason>,
     /// Whether any of `queued_frame_counts` is set.
     has_queued_frames: bool,
+    /// These two repeat what `supervision` shows, because each frame reads them.
+    is_paused: bool,
+    has_verdict: bool,
     /// Not part of a snapshot, because clients get no entry after the end.
     finished_seats: SeatSet,
     /// A copy of the creation's.
@@ -117,6 +124,8 @@ struct ColdState {
     /// For each seat, the frames of its current silence that have its inputs.
     queued_frame_counts: [u32; MAX_SEAT_COUNT],
     activity: Option<Box<Activity>>,
+    report: Option<Box<ReportBuilder>>,
+    supervision: Option<Box<Supervision>>,
 }
 
 impl History {
@@ -143,6 +152,8 @@ impl History {
             kinds: SlotKinds::default(),
             stop_reason: None,
             has_queued_frames: false,
+            is_paused: false,
+            has_verdict: false,
             finished_seats: SeatSet::EMPTY,
             settings,
             inputs: smallvec![0; settings.seat_count * settings.input_bytes],
@@ -155,6 +166,8 @@ impl History {
                 has_version_1_end: false,
                 queued_frame_counts: [0; MAX_SEAT_COUNT],
                 activity: None,
+                report: None,
+                supervision: None,
             }),
         }
     }
@@ -179,7 +192,10 @@ impl History {
     fn apply_event<'a>(&mut self, payload: &'a [u8]) -> Result<Entry<'a>, DecodeError> {
         let entry = Entry::decode(payload)?;
         match (&entry, self.phase) {
-            (Entry::Internal, _) => self.apply_annotation(payload),
+            (Entry::Internal, _) => match Supervision::decode(payload) {
+                Some(supervision) => self.apply_supervision(supervision),
+                None => self.apply_annotation(payload),
+            },
             (&Entry::Stopped(reason), Phase::Running) if self.stop_reason.is_none() => self.stop_reason = Some(reason),
             (Entry::Started, Phase::Waiting) => self.phase = Phase::Running,
             (&Entry::Finished { seats }, Phase::Ended(_)) => self.finished_seats.0 |= seats.0,
@@ -209,6 +225,9 @@ impl History {
                 self.cold.end_hash = Some(extend_chain_hash(self.hash, payload));
             }
         }
+        if let Some(report) = &mut self.cold.report {
+            report.apply_event(&self.cold.creation, self.frame_count, &entry, payload);
+        }
         Ok(entry)
     }
 
@@ -219,7 +238,12 @@ impl History {
         }
         // With an input in every slot of this frame and the one before, all absence counts stay zero.
         if delta.kinds.is_some() || self.kinds != SlotKinds::default() {
-            self.kinds = delta.kinds.unwrap_or(self.kinds);
+            if let Some(kinds) = delta.kinds {
+                self.kinds = kinds;
+                if let Some(report) = &mut self.cold.report {
+                    report.apply_kinds(&self.cold.creation, self.frame_count, kinds);
+                }
+            }
             for (seat, state) in self.seats.iter_mut().enumerate() {
                 let is_absent = self.kinds.get(seat) == SlotKind::Absent;
                 state.absent_frame_count = if is_absent { state.absent_frame_count + 1 } else { 0 };

@@ -2,6 +2,9 @@
 
 use crate::{DecodeError, Entry, History, Reader, Writer, split_entries};
 
+/// The first byte of a checkpoint that has a report. Earlier releases began with `started_length`, which is never 1.
+const REPORT_MARKER: u8 = 1;
+
 /// The state of a room after a prefix of its log. It is stored in the WAL, and sent to new replicas.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct HistoryCheckpoint {
@@ -19,7 +22,7 @@ impl HistoryCheckpoint {
             Some(bytes) => Self::decode(bytes)?,
             None => {
                 let first_payload = payloads.next().ok_or(DecodeError::Truncated)??;
-                Self { history: History::from_first_entry(first_payload)?, started_length: None }
+                Self { history: History::from_first_entry_with_report(first_payload)?, started_length: None }
             }
         };
         for payload in payloads {
@@ -28,15 +31,18 @@ impl HistoryCheckpoint {
             }
         }
         history.merge_silences();
-        let mut bytes = Vec::new();
+        let mut bytes = vec![REPORT_MARKER];
         bytes.write_varint(started_length.unwrap_or(0));
+        history.encode_report(&mut bytes);
         history.encode(&mut bytes);
         Ok(bytes)
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let reader = &mut Reader::new(bytes);
+        let fields = bytes.strip_prefix(&[REPORT_MARKER]);
+        let reader = &mut Reader::new(fields.unwrap_or(bytes));
         let started_length = Some(reader.read_varint()?).filter(|length| *length > 0);
-        Ok(Self { history: History::decode(reader)?, started_length })
+        let history = if fields.is_some() { History::decode_with_report(reader) } else { History::decode(reader) }?;
+        Ok(Self { history, started_length })
     }
 }

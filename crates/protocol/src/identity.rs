@@ -44,6 +44,12 @@ pub struct BootId(pub u64);
 impl BootId {
     /// Stands for a node of which no boot is known. No process has it.
     pub const UNKNOWN: Self = Self(0);
+
+    /// Returns the boot of thread `thread_index` in the process whose thread 0 has this one. So one id in the member
+    /// table names the current run of every thread.
+    pub fn derive_thread_boot(self, thread_index: u16) -> Self {
+        Self((self.0 ^ u64::from(thread_index).wrapping_mul(0x9e37_79b9_7f4a_7c15)).max(1))
+    }
 }
 
 /// One thread of a server, with its own sockets and WAL. It is constant across restarts.

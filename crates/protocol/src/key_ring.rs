@@ -18,12 +18,23 @@ pub enum KeyRingError {
     ShortSecret { byte_count: usize },
 }
 
+/// What a token permits in one room through the HTTP API, without an API key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum HttpGrant {
+    Referee,
+    /// Reading the segments, this long after the players.
+    Viewer {
+        delay_ms: u32,
+    },
+}
+
 #[derive(Clone)]
 pub(crate) struct SecretKeys {
     pub key_id: KeyId,
     pub peer_key: [u8; 32],
     pub receipt_key: [u8; 32],
     token_key: [u8; 32],
+    http_token_key: [u8; 32],
 }
 
 impl SecretKeys {
@@ -34,7 +45,21 @@ impl SecretKeys {
             peer_key: blake3::derive_key("framelog 1 peer key", secret),
             receipt_key: blake3::derive_key("framelog 1 receipt key", secret),
             token_key: blake3::derive_key("framelog 1 token key", secret),
+            http_token_key: blake3::derive_key("framelog 1 HTTP token key", secret),
         }
+    }
+
+    fn derive_http_token(&self, room_id: RoomId, grant: HttpGrant) -> blake3::Hash {
+        let mut claims = Vec::with_capacity(16);
+        claims.write_u64(room_id.0);
+        match grant {
+            HttpGrant::Referee => claims.write_u8(0),
+            HttpGrant::Viewer { delay_ms } => {
+                claims.write_u8(1);
+                claims.write_u32(delay_ms);
+            }
+        }
+        blake3::keyed_hash(&self.http_token_key, &claims)
     }
 
     fn derive_client_key(&self, room_id: RoomId, grant: Grant) -> ClientKey {
@@ -84,12 +109,24 @@ impl KeyRing {
             client_key,
             addresses: addresses.into_iter().collect(),
             bootstrap_name: None,
+            gateway_ports: None,
         }
     }
 
     /// Returns the key that the token for `grant` holds, or `None` if `key_id` is not on this ring.
     pub fn derive_client_key(&self, key_id: KeyId, room_id: RoomId, grant: Grant) -> Option<ClientKey> {
         Some(self.find_keys(key_id)?.derive_client_key(room_id, grant))
+    }
+
+    /// Returns the token for `grant`, as 64 hexadecimal digits.
+    pub fn issue_http_token(&self, room_id: RoomId, grant: HttpGrant) -> String {
+        self.get_active_keys().derive_http_token(room_id, grant).to_string()
+    }
+
+    /// Returns whether any secret of this ring has issued `token` for `grant`. The comparison takes constant time.
+    pub fn verify_http_token(&self, room_id: RoomId, grant: HttpGrant, token: &[u8]) -> bool {
+        blake3::Hash::from_hex(token)
+            .is_ok_and(|token| self.keys.iter().any(|keys| keys.derive_http_token(room_id, grant) == token))
     }
 
     pub(crate) fn get_active_keys(&self) -> &SecretKeys {

@@ -63,6 +63,11 @@ impl PeerSealer {
         Self::new(key_ring, link_id).append_datagram(plaintext, buffer);
     }
 
+    /// Returns whether the link uses the secret with which `key_ring` seals.
+    pub fn has_active_key(&self, key_ring: &KeyRing) -> bool {
+        self.header.key_id == key_ring.get_active_keys().key_id
+    }
+
     /// Returns whether the link has used half of its sequence numbers, and must be replaced.
     pub fn is_exhausted(&self) -> bool {
         self.header.sequence > u32::MAX / 2
@@ -98,6 +103,10 @@ impl PeerOpener {
     pub fn new(key_ring: &KeyRing, header: &PeerHeader) -> Result<Self, OpenError> {
         let cipher = derive_cipher(key_ring.find_keys(header.key_id).ok_or(OpenError::UnknownKey)?, &header.link_id);
         Ok(Self { key_id: header.key_id, replay_window: ReplayWindow::default(), cipher })
+    }
+
+    pub fn has_key_in(&self, key_ring: &KeyRing) -> bool {
+        key_ring.find_keys(self.key_id).is_some()
     }
 
     pub fn get_highest_sequence(&self) -> u32 {

@@ -1,4 +1,4 @@
-//! A player's proof that a server has sent it a prefix of a room's log. See `journal/receipts.md`.
+//! A player's proof that a server has sent it a prefix of a room's log. See `journal/recovery/receipts.md`.
 
 use crate::{KeyRing, RoomId};
 

@@ -14,6 +14,8 @@ const PEAK_DECAY_DATAGRAM_COUNT: u16 = 2048;
 const MIN_ISOLATED_LOSS_DISTANCE: u8 = 16;
 /// Duplicates are needed above 1% loss without slack, and half a point more for each tick of slack below this count.
 const MIN_SLACK_TICK_COUNT: u64 = 7;
+/// Loss is rare up to 2%.
+const MAX_RARE_LOSS_FREQUENCY: u64 = 4 * HALF_PERCENT_FREQUENCY;
 const HALF_PERCENT_FREQUENCY: u64 = u16::MAX as u64 / 200;
 
 /// A round trip this far above the shortest one shows a queue.
@@ -27,11 +29,11 @@ const GROWTH_DELAY_THRESHOLD_US: u32 = 10_000;
 const SUSPECT_MINIMUM_SAMPLE_COUNT: u8 = 8;
 /// A live stream cannot pause for that measurement, and takes a delay of this many round trips for a longer route.
 const EXPIRED_MINIMUM_SAMPLE_COUNT: u8 = 32;
-const MIN_ALLOWANCE_BYTES: i32 = 32;
+const MIN_BUDGET_BYTES: i32 = 32;
 /// Covers all repeats and copies of a room with small inputs.
-const INITIAL_ALLOWANCE_BYTES: i32 = 192;
+const INITIAL_BUDGET_BYTES: i32 = 192;
 /// Four full datagrams of repeats for each datagram of new data.
-const MAX_ALLOWANCE_BYTES: i32 = 4_400;
+const MAX_BUDGET_BYTES: i32 = 4_400;
 /// A delay at fewer repeated bytes per round is more often a radio's than this stream's, and leaves the allowance.
 const MIN_REDUCED_REPEAT_BYTES: i32 = 128;
 /// The share of a link's measured capacity that the stream and its repeats may take.
@@ -68,12 +70,26 @@ impl LossRunEstimator {
         self.run_length
     }
 
+    /// Returns whether loss is so rare that a repair for each costs a player with `slack_tick_count` ticks of slack less
+    /// than constant repeats. With little slack, or after a burst, any loss may freeze the player.
+    #[inline]
+    pub fn is_loss_rare(self, slack_tick_count: u64) -> bool {
+        slack_tick_count >= MIN_SLACK_TICK_COUNT
+            && self.run_length <= 1
+            && self.get_recent_frequency() <= MAX_RARE_LOSS_FREQUENCY
+    }
+
     /// Returns whether each datagram must be sent twice, because loss is too frequent for a player who can wait only
     /// `slack_tick_count` ticks for a repeat.
     #[inline]
     pub fn needs_duplicates(self, slack_tick_count: u64) -> bool {
         slack_tick_count < MIN_SLACK_TICK_COUNT
-            && u64::from(self.frequency.max(self.peak_frequency)) > (2 + slack_tick_count) * HALF_PERCENT_FREQUENCY
+            && self.get_recent_frequency() > (2 + slack_tick_count) * HALF_PERCENT_FREQUENCY
+    }
+
+    #[inline]
+    fn get_recent_frequency(self) -> u64 {
+        self.frequency.max(self.peak_frequency).into()
     }
 
     /// Counts a datagram that arrived directly after `lost_count` lost ones.
@@ -112,7 +128,7 @@ pub struct RepeatCredit {
     /// It may be negative: one repeat of any size is allowed while it is positive.
     credit_bytes: i32,
     /// The credit that each datagram of new data earns.
-    allowance_bytes: i32,
+    extra_budget_bytes: i32,
     /// A decaying sum of the new bytes of about 16 rounds.
     recent_new_bytes: i32,
     /// All bytes, and the rounds, since the latest sample.
@@ -134,7 +150,7 @@ impl Default for RepeatCredit {
     fn default() -> Self {
         Self {
             credit_bytes: MAX_SAVED_CREDIT_BYTES,
-            allowance_bytes: INITIAL_ALLOWANCE_BYTES,
+            extra_budget_bytes: INITIAL_BUDGET_BYTES,
             recent_new_bytes: 0,
             sent_bytes: 0,
             round_count: 0,
@@ -182,10 +198,21 @@ impl RepeatCredit {
         self.get_queue_delay_us() > QUEUE_DELAY_THRESHOLD_US
     }
 
+    /// Returns whether the latest round trips showed a queue, beyond an acknowledgement's delay of `hold_us`.
+    pub fn has_standing_queue(&self, hold_us: u64) -> bool {
+        self.delayed_sample_count >= 2
+            && u64::from(self.get_queue_delay_us()) > u64::from(QUEUE_DELAY_THRESHOLD_US) + hold_us
+    }
+
     /// Returns the shortest recent round trip, or over an hour before the first one.
     #[inline]
     pub fn get_min_round_trip_us(&self) -> u64 {
         self.min_round_trip_us.into()
+    }
+
+    /// Returns the latest sample, or 0 before the first.
+    pub fn get_round_trip_us(&self) -> u64 {
+        self.round_trip_us.into()
     }
 
     /// Returns whether the round trip has exceeded the minimum for so long that the minimum should be measured again.
@@ -215,7 +242,7 @@ impl RepeatCredit {
         if self.get_queue_delay_us() <= STANDING_DELAY_THRESHOLD_US {
             self.delayed_sample_count = 0;
             if self.get_queue_delay_us() <= GROWTH_DELAY_THRESHOLD_US {
-                self.raise_allowance();
+                self.raise_budget();
             }
             return;
         }
@@ -230,25 +257,26 @@ impl RepeatCredit {
             || (self.delayed_sample_count > STANDING_DELAY_SAMPLE_COUNT && is_draining);
         if is_standing && self.is_delayed_by_repeats {
             // A busy link took `round_trip_us` to deliver what was sent in `previous_us`.
-            self.reduce_allowance(i64::from(previous_rate_bytes) * i64::from(previous_us) / i64::from(round_trip_us));
+            self.reduce_budget(i64::from(previous_rate_bytes) * i64::from(previous_us) / i64::from(round_trip_us));
         }
     }
 
-    fn raise_allowance(&mut self) {
+    fn raise_budget(&mut self) {
         self.clean_sample_count = self.clean_sample_count.saturating_add(1);
-        let full_growth_bytes = i64::from(self.get_base_bytes() + self.allowance_bytes) / RATE_GROWTH_DIVISOR;
+        let full_growth_bytes = i64::from(self.get_base_bytes() + self.extra_budget_bytes) / RATE_GROWTH_DIVISOR;
         let growth_bytes =
             full_growth_bytes * i64::from(self.clean_sample_count).pow(4) / i64::from(RECOVERY_SAMPLE_COUNT).pow(4);
-        let limit_bytes = (2 * i32::from(self.rate_bytes) - self.get_base_bytes()).min(MAX_ALLOWANCE_BYTES);
-        self.allowance_bytes = (self.allowance_bytes + growth_bytes as i32).min(limit_bytes).max(self.allowance_bytes);
+        let limit_bytes = (2 * i32::from(self.rate_bytes) - self.get_base_bytes()).min(MAX_BUDGET_BYTES);
+        self.extra_budget_bytes =
+            (self.extra_budget_bytes + growth_bytes as i32).min(limit_bytes).max(self.extra_budget_bytes);
     }
 
     /// Fits the allowance to a link that carries `capacity_bytes` per round.
-    fn reduce_allowance(&mut self, capacity_bytes: i64) {
+    fn reduce_budget(&mut self, capacity_bytes: i64) {
         let spare_bytes =
             capacity_bytes.min(i32::MAX.into()) * UTILIZATION_PERCENT / 100 - i64::from(self.get_base_bytes());
-        if spare_bytes < self.allowance_bytes.into() {
-            (self.allowance_bytes, self.clean_sample_count) = ((spare_bytes as i32).max(MIN_ALLOWANCE_BYTES), 0);
+        if spare_bytes < self.extra_budget_bytes.into() {
+            (self.extra_budget_bytes, self.clean_sample_count) = ((spare_bytes as i32).max(MIN_BUDGET_BYTES), 0);
         }
     }
 
@@ -281,8 +309,8 @@ impl RepeatCredit {
 
     /// Adds the credit for one round with `new_bytes` of new data.
     #[inline]
-    pub fn add_allowance(&mut self, new_bytes: usize) {
-        let new_bytes = new_bytes.min(MAX_ALLOWANCE_BYTES as usize) as i32;
+    pub fn add_budget(&mut self, new_bytes: usize) {
+        let new_bytes = new_bytes.min(MAX_BUDGET_BYTES as usize) as i32;
         self.recent_new_bytes += new_bytes - self.recent_new_bytes / 16;
         self.sent_bytes = self.sent_bytes.saturating_add(Self::DATAGRAM_OVERHEAD_BYTES as i32 + new_bytes);
         self.round_count = self.round_count.saturating_add(1);
@@ -294,22 +322,22 @@ impl RepeatCredit {
         if is_draining && self.is_delayed_by_repeats {
             self.credit_bytes = self.credit_bytes.min(1);
         }
-        let allowance_bytes = if is_draining { MIN_ALLOWANCE_BYTES } else { self.allowance_bytes };
+        let extra_budget_bytes = if is_draining { MIN_BUDGET_BYTES } else { self.extra_budget_bytes };
         let max_saved_bytes = MAX_SAVED_CREDIT_BYTES.max(MAX_SAVED_ROUND_COUNT * self.get_base_bytes());
-        self.credit_bytes = self.credit_bytes.min(max_saved_bytes) + allowance_bytes;
+        self.credit_bytes = self.credit_bytes.min(max_saved_bytes) + extra_budget_bytes;
     }
 
     /// Counts bytes that load the link and are sent whatever the credit, so that charging them could starve repairs.
     #[inline]
     pub fn count_uncharged_bytes(&mut self, byte_count: usize) {
-        self.sent_bytes = self.sent_bytes.saturating_add(byte_count.min(MAX_ALLOWANCE_BYTES as usize) as i32);
+        self.sent_bytes = self.sent_bytes.saturating_add(byte_count.min(MAX_BUDGET_BYTES as usize) as i32);
     }
 
     /// Subtracts bytes that are not new data: repeats, repairs and copies, with the overhead of their own datagrams.
     #[inline]
     pub fn charge_bytes(&mut self, repeat_bytes: usize) {
         self.count_uncharged_bytes(repeat_bytes);
-        let repeat_bytes = repeat_bytes.min(MAX_ALLOWANCE_BYTES as usize) as i32;
+        let repeat_bytes = repeat_bytes.min(MAX_BUDGET_BYTES as usize) as i32;
         self.credit_bytes = (self.credit_bytes - repeat_bytes).max(-MAX_SAVED_CREDIT_BYTES);
     }
 }
@@ -354,17 +382,17 @@ mod tests {
         let send_round = |_| {
             let repeat_bytes = 136 * credit.limit_repeat_count(depth);
             credit.charge_bytes(repeat_bytes);
-            credit.add_allowance(136);
+            credit.add_budget(136);
             200 + repeat_bytes as u64
         };
         (0..round_count).map(send_round).sum()
     }
 
     #[test]
-    fn delay_without_traffic_leaves_the_allowance() {
+    fn delay_without_traffic_leaves_the_budget() {
         let mut credit = RepeatCredit::default();
         [50, 100, 100, 100, 50].into_iter().for_each(|round_trip_ms| credit.handle_round_trip(round_trip_ms * 1000));
-        assert_eq!(credit.allowance_bytes, INITIAL_ALLOWANCE_BYTES);
+        assert_eq!(credit.extra_budget_bytes, INITIAL_BUDGET_BYTES);
     }
 
     #[test]
@@ -383,7 +411,7 @@ mod tests {
     #[test]
     fn a_queue_that_overflowed_gives_the_capacity_as_it_drains() {
         const CAPACITY_BYTES: u64 = 300;
-        let mut credit = RepeatCredit { allowance_bytes: 1000, ..RepeatCredit::default() };
+        let mut credit = RepeatCredit { extra_budget_bytes: 1000, ..RepeatCredit::default() };
         let (mut queued_bytes, mut overflow_indices) = (0, Vec::new());
         for index in 0..100 {
             let round_count = 6 + queued_bytes / CAPACITY_BYTES;

@@ -16,6 +16,9 @@ pub struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
+    /// The offset of entry 0 in a file.
+    pub const HEADER_BYTES: usize = MAGIC.len() + size_of::<u8>() + size_of::<u64>();
+
     /// Returns the file for an ended room's `stream`, which runs from entry 0 to the `Ended` entry.
     pub fn encode(room_id: RoomId, stream: &[u8]) -> Vec<u8> {
         let mut file = MAGIC.to_vec();
@@ -64,7 +67,7 @@ impl<'a> Replay<'a> {
             return Err(DecodeError::Invalid("replay digest: the file is corrupt or truncated"));
         }
         let mut payloads = split_entries(stream);
-        let mut history = History::from_first_entry(payloads.next().ok_or(DecodeError::Truncated)??)?;
+        let mut history = History::from_first_entry_with_report(payloads.next().ok_or(DecodeError::Truncated)??)?;
         if !history.get_settings().features.is_subset(FeatureSet::ALL) {
             return Err(DecodeError::Invalid("replay: its room requires a feature that this build lacks"));
         }

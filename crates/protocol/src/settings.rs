@@ -47,7 +47,8 @@ pub struct RoomSettings {
     /// The longest time after its due time for which a frame waits for a late input.
     pub max_wait_ms: u32,
     /// With 2, frames are due in pairs. That halves the datagrams, and is off by default because it deepens the mean
-    /// rollback by about a frame. Use it where a match's cost matters more. See `journal/frames-in-pairs.md`.
+    /// rollback by about a frame. Use it where a match's cost matters more. See
+    /// `journal/performance/frames-in-pairs.md`.
     pub frames_per_datagram: u32,
     /// How long a seat is kept for a player who is not heard, counted in confirmed frames.
     pub reconnect_window_ms: u32,
@@ -163,10 +164,16 @@ impl RoomSettings {
     }
 
     pub fn encode(&self, writer: &mut impl Writer) {
+        self.encode_with_suffix(&[], writer);
+    }
+
+    /// Puts `suffix` at the end of the block of further settings, where shipped clients skip it.
+    pub(crate) fn encode_with_suffix(&self, suffix: &[u8], writer: &mut impl Writer) {
         let has_max_wait = self.max_wait_ms != IMPLIED_MAX_WAIT_MS;
         let has_extension = self.frames_per_datagram != 1
             || self.reconnect_window_ms != RECONNECT_WINDOW_MS
-            || self.features != FeatureSet::EMPTY;
+            || self.features != FeatureSet::EMPTY
+            || !suffix.is_empty();
         let flags = [(true, self.seat_count), (has_max_wait, MAX_WAIT_FLAG), (has_extension, EXTENSION_FLAG)];
         writer.write_flags(flags.map(|(is_set, bits)| (is_set, bits as u32)));
         writer.write_varint(self.tick_hz);
@@ -180,14 +187,20 @@ impl RoomSettings {
             let mut extension = Vec::new();
             extension.write_varint(self.features.0);
             extension.write_varint(self.reconnect_window_ms);
-            if self.frames_per_datagram != 1 {
+            if self.frames_per_datagram != 1 || !suffix.is_empty() {
                 extension.write_varint(self.frames_per_datagram);
             }
+            extension.write_bytes(suffix);
             writer.write_prefixed(&extension);
         }
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
+        Ok(Self::decode_with_suffix(reader)?.0)
+    }
+
+    pub(crate) fn decode_with_suffix<'a>(reader: &mut Reader<'a>) -> Result<(Self, &'a [u8]), DecodeError> {
+        let mut suffix = &[][..];
         let first_field: usize = reader.read_varint()?;
         let mut settings = Self {
             seat_count: first_field & !(MAX_WAIT_FLAG | EXTENSION_FLAG),
@@ -205,9 +218,10 @@ impl RoomSettings {
             settings.features = FeatureSet(extension.read_varint()?);
             settings.reconnect_window_ms = extension.read_varint()?;
             settings.frames_per_datagram = extension.read_if(!extension.is_empty(), Reader::read_varint)?.unwrap_or(1);
+            suffix = extension.read_remaining();
         }
         settings.validate().map_err(|error| DecodeError::Invalid(error.field))?;
-        Ok(settings)
+        Ok((settings, suffix))
     }
 }
 

@@ -1,4 +1,4 @@
-//! Snapshots of a game's state, from which a session joins. See `docs/internals/snapshots.md`.
+//! Snapshots of a game's state, from which a session joins. See `docs/game/snapshots.md`.
 //!
 //! Only digests are logged. A replica downloads the bytes from a player, and a joiner from that replica, with the same
 //! messages. The receiver drives each download, so a sender keeps no state and a failover only repeats the query.

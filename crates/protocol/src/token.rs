@@ -10,8 +10,8 @@ use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 
 use crate::{
-    AddressList, BootstrapAddress, DecodeError, Grant, KeyId, NamedAddress, Reader, RoomId, RoomSettings, SeatSet,
-    Writer,
+    AddressList, BootstrapAddress, DecodeError, GatewayPorts, Grant, KeyId, NamedAddress, Reader, RoomId, RoomSettings,
+    SeatSet, Writer,
 };
 
 /// Version 1 has no generation, and version 2 no dual-stack address or bootstrap name.
@@ -43,6 +43,8 @@ pub struct Token {
     /// server's first port.
     pub addresses: AddressList,
     pub bootstrap_name: Option<NamedAddress>,
+    /// Present if the issuing server has a gateway.
+    pub gateway_ports: Option<GatewayPorts>,
 }
 
 impl Token {
@@ -64,7 +66,9 @@ impl fmt::Display for Token {
         bytes.write_u32(self.key_id.0);
         bytes.write_u64(self.room_id.0);
         self.grant.encode(&mut bytes);
-        self.settings.encode(&mut bytes);
+        let mut suffix = Vec::new();
+        self.gateway_ports.iter().for_each(|ports| ports.encode(&mut suffix));
+        self.settings.encode_with_suffix(&suffix, &mut bytes);
         bytes.write_bytes(&self.client_key.0);
         self.addresses.encode(&mut bytes);
         self.bootstrap_name.iter().for_each(|name| name.encode(&mut bytes));
@@ -87,11 +91,15 @@ impl FromStr for Token {
         let bytes = URL_SAFE_NO_PAD.decode(text).map_err(|_| DecodeError::Invalid("token: not URL-safe Base64"))?;
         let reader = &mut Reader::new(&bytes);
         let version = reader.read_stored_version("token", TOKEN_VERSION)?;
+        let (key_id, room_id) = (KeyId(reader.read_u32()?), RoomId(reader.read_u64()?));
+        let grant = if version == 1 { Grant::decode_without_generation(reader)? } else { Grant::decode(reader)? };
+        let (settings, suffix) = RoomSettings::decode_with_suffix(reader)?;
         let token = Self {
-            key_id: KeyId(reader.read_u32()?),
-            room_id: RoomId(reader.read_u64()?),
-            grant: if version == 1 { Grant::decode_without_generation(reader)? } else { Grant::decode(reader)? },
-            settings: RoomSettings::decode(reader)?,
+            key_id,
+            room_id,
+            grant,
+            settings,
+            gateway_ports: Reader::new(suffix).read_if(!suffix.is_empty(), GatewayPorts::decode)?,
             client_key: ClientKey(reader.read_array()?),
             addresses: AddressList::decode(reader)?,
             bootstrap_name: reader.read_if(version >= 3 && !reader.is_empty(), NamedAddress::decode)?,

@@ -19,7 +19,7 @@ const HAS_CHECKSUMS: u32 = 1 << 4;
 /// `loss_run_length` takes three bits.
 const LOSS_RUN_LENGTH_SHIFT: u32 = 5;
 const IS_LEAVING: u32 = 1 << 8;
-const HAS_WITNESS: u32 = 1 << 9;
+const HAS_PREFIX_REPORT: u32 = 1 << 9;
 const HAS_FINISHED: u32 = 1 << 10;
 const HAS_FINAL_CHECKSUMS: u32 = 1 << 11;
 const HAS_EPOCH: u32 = 1 << 12;
@@ -28,6 +28,9 @@ const HAS_GAPS: u32 = 1 << 14;
 const HAS_PATH_RESPONSE: u32 = 1 << 15;
 const WANTS_DUPLICATES: u32 = 1 << 16;
 const HAS_NARROW_DOWNLINK: u32 = 1 << 17;
+const HAS_RARE_LOSS: u32 = 1 << 18;
+const TOLERATES_SILENCE: u32 = 1 << 19;
+const ACCEPTS_COMPACT_FORM: u32 = 1 << 20;
 const HAS_ACTIONS: u32 = 1 << 21;
 const AWAITS_SNAPSHOT: u32 = 1 << 22;
 const IS_TRANSFER: u32 = 1 << 23;
@@ -35,12 +38,29 @@ const HAS_RECEIPT_EPOCH: u32 = 1 << 24;
 const HAS_RECEIPT: u32 = 1 << 25;
 // Shipped clients also set bits 26 and 27.
 const STEADY_FLAGS: u32 = WANTS_ENTRIES | IS_PLAYING | HAS_INPUTS;
-const LINK_STATE_FLAGS: u32 = WANTS_DUPLICATES | (MAX_LOSS_RUN_LENGTH as u32) << LOSS_RUN_LENGTH_SHIFT;
+const LINK_STATE_FLAGS: u32 = WANTS_DUPLICATES
+    | ACCEPTS_COMPACT_FORM
+    | HAS_RARE_LOSS
+    | TOLERATES_SILENCE
+    | (MAX_LOSS_RUN_LENGTH as u32) << LOSS_RUN_LENGTH_SHIFT;
+
+/// How often a client's downlink loses datagrams, relative to the client's slack.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum LossLevel {
+    /// Repeats for runs of `loss_run_length` would nearly all be wasted.
+    Rare,
+    #[default]
+    Ordinary,
+    /// The client cannot wait for the next tick either, so each live span is sent twice.
+    Severe,
+}
 
 /// The fields of an [`Upstream`] that seldom change.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct LinkState {
-    pub wants_duplicates: bool,
+    pub loss_level: LossLevel,
+    pub tolerates_silence: bool,
+    pub accepts_compact_form: bool,
     pub loss_run_length: u8,
     pub replica_list_version: u8,
     pub wait_tolerance_2ms: u8,
@@ -63,8 +83,10 @@ impl ChecksumBatch<'_> {
     pub const MAX_FRAME_COUNT: u32 = u64::BITS;
 
     /// Iterates over the frames and their checksums.
+    #[inline]
     pub fn iter(self) -> impl Iterator<Item = (u32, u32)> {
-        let offsets = (0..Self::MAX_FRAME_COUNT).filter(move |offset| self.skipped_mask >> offset & 1 == 0);
+        let masks = std::iter::successors(Some(self.skipped_mask), |mask| Some(mask | mask.wrapping_add(1)));
+        let offsets = masks.take_while(|mask| *mask != u64::MAX).map(u64::trailing_ones);
         let frames = offsets.map_while(move |offset| self.first_frame.checked_add(offset));
         frames.zip(self.checksums.iter().copied().map(u32::from_le_bytes))
     }
@@ -72,7 +94,7 @@ impl ChecksumBatch<'_> {
 
 /// A client's report of its history, while its stream is interrupted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Witness {
+pub struct PrefixReport {
     /// The epoch that the request named, which is unique to one recovery attempt, or 0 without a request.
     pub nonce: u64,
     /// The length that `hash` is of. A server finds a hash by its length only, because old entries are on its disk.
@@ -93,8 +115,12 @@ pub struct Upstream<'a> {
     pub is_playing: bool,
     /// The client cannot reach the leader, and asks this follower to forward its messages and serve its entries.
     pub wants_relay: bool,
-    /// The downlink loses datagrams often and the client cannot wait for the next tick, so each live span is sent twice.
-    pub wants_duplicates: bool,
+    pub loss_level: LossLevel,
+    /// The client sends standby copies instead of hedges in the first [`SILENCE_GRACE_US`](crate::SILENCE_GRACE_US) of a
+    /// silence, so a waiting leader may answer that much later.
+    pub tolerates_silence: bool,
+    /// The client decodes with [`Downstream::decode_any_form`](crate::Downstream::decode_any_form).
+    pub accepts_compact_form: bool,
     /// The downlink has recently had a standing queue, so the answer to this hedge must not carry a second stream.
     pub has_narrow_downlink: bool,
     /// The player gives up the seats. Repeated until `Refusal::SeatLeft` arrives.
@@ -114,8 +140,8 @@ pub struct Upstream<'a> {
     pub wait_tolerance_2ms: u8,
     /// The latest `Downstream::path_challenge`, sent at once and until a message without a challenge arrives.
     pub path_response: Option<u32>,
-    pub witness: Option<Witness>,
-    /// The tag of the [`Receipt`] for the prefix that `witness` reports.
+    pub prefix_report: Option<PrefixReport>,
+    /// The tag of the [`Receipt`] for the prefix that `prefix_report` reports.
     pub receipt_tag: Option<u32>,
     /// The epoch of that receipt, or 0 without one.
     pub receipt_epoch: u64,
@@ -150,27 +176,35 @@ impl<'a> Upstream<'a> {
 
     /// Reports `receipt` under a nonce that answers no request.
     pub fn set_unrequested_receipt(&mut self, Receipt { length, hash, tag, epoch }: Receipt) {
-        self.witness = Some(Witness { nonce: 0, length, hash });
+        self.prefix_report = Some(PrefixReport { nonce: 0, length, hash });
         (self.receipt_tag, self.receipt_epoch) = (Some(tag), epoch);
     }
 
-    /// Returns the receipt for `witness`.
+    /// Returns the receipt for `prefix_report`.
     pub fn get_receipt(&self) -> Option<Receipt> {
-        let (Witness { length, hash, .. }, tag) = self.witness.zip(self.receipt_tag)?;
+        let (PrefixReport { length, hash, .. }, tag) = self.prefix_report.zip(self.receipt_tag)?;
         Some(Receipt { length, hash, tag, epoch: self.receipt_epoch })
     }
 
     #[inline]
     pub fn get_link_state(&self) -> LinkState {
-        let Self { wants_duplicates, loss_run_length, replica_list_version, wait_tolerance_2ms, .. } = *self;
-        LinkState { wants_duplicates, loss_run_length, replica_list_version, wait_tolerance_2ms }
+        LinkState {
+            loss_level: self.loss_level,
+            tolerates_silence: self.tolerates_silence,
+            accepts_compact_form: self.accepts_compact_form,
+            loss_run_length: self.loss_run_length,
+            replica_list_version: self.replica_list_version,
+            wait_tolerance_2ms: self.wait_tolerance_2ms,
+        }
     }
 
     /// Fills in `state` if the message omits its own.
     #[inline]
     pub fn restore_link_state(&mut self, state: LinkState) {
         if std::mem::take(&mut self.omits_link_state) {
-            (self.wants_duplicates, self.loss_run_length) = (state.wants_duplicates, state.loss_run_length);
+            (self.loss_level, self.loss_run_length) = (state.loss_level, state.loss_run_length);
+            self.tolerates_silence = state.tolerates_silence;
+            self.accepts_compact_form = state.accepts_compact_form;
             (self.replica_list_version, self.wait_tolerance_2ms) =
                 (state.replica_list_version, state.wait_tolerance_2ms);
         }
@@ -196,11 +230,14 @@ impl<'a> Upstream<'a> {
             (self.epoch != 0, HAS_EPOCH),
             (self.path_response.is_some(), HAS_PATH_RESPONSE),
             (self.wants_relay, WANTS_RELAY),
-            (self.wants_duplicates, WANTS_DUPLICATES),
+            (self.loss_level == LossLevel::Severe, WANTS_DUPLICATES),
+            (self.loss_level == LossLevel::Rare, HAS_RARE_LOSS),
+            (self.tolerates_silence, TOLERATES_SILENCE),
+            (self.accepts_compact_form, ACCEPTS_COMPACT_FORM),
             (self.has_narrow_downlink, HAS_NARROW_DOWNLINK),
             (self.is_leaving, IS_LEAVING),
             (self.has_finished, HAS_FINISHED),
-            (self.witness.is_some(), HAS_WITNESS),
+            (self.prefix_report.is_some(), HAS_PREFIX_REPORT),
             (self.receipt_tag.is_some(), HAS_RECEIPT),
             (self.receipt_epoch != 0, HAS_RECEIPT_EPOCH),
             (self.gaps.is_some(), HAS_GAPS),
@@ -225,10 +262,10 @@ impl<'a> Upstream<'a> {
         if let Some(path_response) = self.path_response {
             writer.write_u32(path_response);
         }
-        if let Some(witness) = self.witness {
-            writer.write_u64(witness.nonce);
-            writer.write_varint(witness.length);
-            writer.write_u64(witness.hash);
+        if let Some(prefix_report) = self.prefix_report {
+            writer.write_u64(prefix_report.nonce);
+            writer.write_varint(prefix_report.length);
+            writer.write_u64(prefix_report.hash);
         }
         if let Some(report) = self.gaps {
             report.encode(writer);
@@ -257,10 +294,13 @@ impl<'a> Upstream<'a> {
 
     #[inline]
     pub fn decode(message: &'a [u8]) -> Result<Self, DecodeError> {
-        match message.first() {
-            Some(byte) if byte & IS_STEADY as u8 != 0 => steady::decode(message),
-            _ => Self::decode_full_form(message),
-        }
+        Self::decode_steady_form(message).unwrap_or_else(|| Self::decode_full_form(message))
+    }
+
+    /// Like [`Self::decode`], but returns `None` unless `message` has the short form of a playing client.
+    #[inline(always)]
+    pub fn decode_steady_form(message: &'a [u8]) -> Option<Result<Self, DecodeError>> {
+        if message.first()? & IS_STEADY as u8 == 0 { None } else { Some(steady::decode(message)) }
     }
 
     /// Ignores unknown flags, and the bytes after the known fields, where later versions put their optional ones.
@@ -273,7 +313,13 @@ impl<'a> Upstream<'a> {
             wants_entries: has_flag(WANTS_ENTRIES),
             is_playing: has_flag(IS_PLAYING),
             wants_relay: has_flag(WANTS_RELAY),
-            wants_duplicates: has_flag(WANTS_DUPLICATES),
+            loss_level: match (has_flag(WANTS_DUPLICATES), has_flag(HAS_RARE_LOSS)) {
+                (true, _) => LossLevel::Severe,
+                (false, true) => LossLevel::Rare,
+                (false, false) => LossLevel::Ordinary,
+            },
+            tolerates_silence: has_flag(TOLERATES_SILENCE),
+            accepts_compact_form: has_flag(ACCEPTS_COMPACT_FORM),
             has_narrow_downlink: has_flag(HAS_NARROW_DOWNLINK),
             is_leaving: has_flag(IS_LEAVING),
             has_finished: has_flag(HAS_FINISHED),
@@ -283,8 +329,8 @@ impl<'a> Upstream<'a> {
             wait_tolerance_2ms: reader.read_u8()?,
             epoch: reader.read_if(has_flag(HAS_EPOCH), Reader::read_varint)?.unwrap_or(0),
             path_response: reader.read_if(has_flag(HAS_PATH_RESPONSE), Reader::read_u32)?,
-            witness: reader.read_if(has_flag(HAS_WITNESS), |reader| {
-                Ok(Witness { nonce: reader.read_u64()?, length: reader.read_varint()?, hash: reader.read_u64()? })
+            prefix_report: reader.read_if(has_flag(HAS_PREFIX_REPORT), |reader| {
+                Ok(PrefixReport { nonce: reader.read_u64()?, length: reader.read_varint()?, hash: reader.read_u64()? })
             })?,
             gaps: reader.read_if(has_flag(HAS_GAPS), GapReport::decode)?,
             checksums: reader.read_if(has_flag(HAS_CHECKSUMS), |reader| {

@@ -1,5 +1,5 @@
 //! A welcome's server nonce is a cookie, so a replica that has evicted the pending connection can restore it from the
-//! client's confirmation. See `journal/edge-replayed-hellos-block-rejoin.md`.
+//! client's confirmation. See `journal/seats/edge-replayed-hellos-block-rejoin.md`.
 
 use crate::{ConnectionId, HandshakeNonce, Hello, Writer};
 

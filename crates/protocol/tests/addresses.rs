@@ -11,7 +11,8 @@ fn build_addresses() -> AddressList {
 fn issue_largest_token() -> Token {
     let settings = RoomSettings::new(MAX_SEAT_COUNT, MAX_TICK_HZ, 64).with_features(FeatureSet::ALL);
     let grant = Grant::Spectator { delay_ms: u32::MAX };
-    KeyRing::new([[7; 32]]).unwrap().issue_token(RoomId(1), grant, settings, build_addresses().to_vec())
+    let token = KeyRing::new([[7; 32]]).unwrap().issue_token(RoomId(1), grant, settings, build_addresses().to_vec());
+    Token { gateway_ports: Some(GatewayPorts { port: 443, first_client_port: 7700, stride: 33 }), ..token }
 }
 
 #[test]

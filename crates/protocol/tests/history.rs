@@ -22,7 +22,8 @@ fn encode_stream(entries: &[Entry]) -> Vec<u8> {
 }
 
 fn build_history(entries: &[Entry]) -> History {
-    let mut history = History::from_first_entry(&encode_entry(&Entry::Created(Creation::new(SETTINGS, 7)))).unwrap();
+    let mut history =
+        History::from_first_entry_with_report(&encode_entry(&Entry::Created(Creation::new(SETTINGS, 7)))).unwrap();
     entries.iter().for_each(|entry| _ = history.apply(&encode_entry(entry)).unwrap());
     history
 }

@@ -118,7 +118,7 @@ fn the_largest_upstream_header_is_within_its_limit() {
         wants_relay: true,
         acknowledged_length: u32::MAX,
         path_response: Some(1),
-        witness: Some(Witness { nonce: 2, length: u32::MAX, hash: 3 }),
+        prefix_report: Some(PrefixReport { nonce: 2, length: u32::MAX, hash: 3 }),
         receipt_tag: Some(6),
         receipt_epoch: u64::MAX,
         checksums: Some(ChecksumBatch {
@@ -152,6 +152,8 @@ fn a_full_downstream_message_fits_one_datagram() {
             path_challenge: Some(3),
             receipt_tag: Some(6),
             refusal: Some(Refusal::RoomEnded),
+            frames_per_datagram: Some(128),
+            declines_copies: true,
             ..Downstream::default()
         };
         let stream = vec![0; downstream.get_stream_capacity()];
@@ -219,7 +221,7 @@ fn a_steady_downstream_message_has_seven_bytes_beside_its_entries() {
 
 #[test]
 fn a_receipt_adds_four_bytes_to_a_steady_downstream_message() {
-    for (term, backlog_count, expected_bytes) in [(0, 0, 13), (15, 0, 13), (16, 0, 18), (1, 1, 18)] {
+    for (term, backlog_count, expected_bytes) in [(0, 0, 18), (1, 0, 13), (15, 0, 13), (16, 0, 18), (1, 1, 18)] {
         let entries = Some(EntrySpan { first_index: 500, backlog_count, end_hash: 5, stream: &[1, 1] });
         let (role, receipt_tag) = (ReplicaRole::Leader, Some(6));
         let expected = Downstream { role, is_seated: true, term, entries, receipt_tag, ..Downstream::default() };

@@ -5,12 +5,12 @@
 //! enough for heartbeats to report the effect. It so neither cascades nor oscillates, however large one room is.
 //!
 //! A room with a leader preference takes part only above the admission share, and otherwise returns to its preferred
-//! node, if that stays markedly below the share. See journal/leader-preferences.md.
+//! node, if that stays markedly below the share. See journal/placement/leader-preferences.md.
 //!
 //! A node that is slower than its peers hands over rooms of both kinds, at any utilization.
 //!
 //! A node with colocated players has more load without its rooms than with them. It is never slow, and gets its rooms
-//! back without delay. See journal/overload-cascade.md.
+//! back without delay. See journal/scale/overload-cascade.md.
 
 mod slowness;
 
@@ -69,16 +69,17 @@ impl Balance {
     /// `lateness_us` is the event loop's greatest lateness since the previous call.
     pub fn balance_leadership(&mut self, view: NodeView, cluster: &mut Cluster, lateness_us: u64) -> Vec<Action> {
         self.measure_local_node(view, cluster, lateness_us);
-        let (now_us, index_limit, mut actions) = (view.now_us, view.rooms.get_index_limit(), Vec::new());
-        if now_us < self.next_transfer_us || index_limit == 0 {
+        let (now_us, room_count, mut actions) = (view.now_us, view.rooms.get_room_count(), Vec::new());
+        if now_us < self.next_transfer_us || room_count == 0 {
             return actions;
         }
         let admission_share = cluster.get_admission_share(&view);
         let awaits_rooms = |peer: &Peer| peer.has_colocated_players && now_us < peer.unavailable_us + MIN_AVAILABLE_US;
         let step_count =
             if view.detector.get_peers().any(awaits_rooms) { STEPS_PER_URGENT_SCAN } else { STEPS_PER_SCAN };
-        for _ in 0..index_limit.div_ceil(step_count) {
-            self.index = (self.index + 1) % index_limit;
+        let indices = view.rooms.iter_active_indices(self.index + 1).chain(view.rooms.iter_active_indices(0));
+        for index in indices.take(room_count.div_ceil(step_count as usize)) {
+            self.index = index;
             if let Some(summary) = view.rooms.get_summary(self.index)
                 && let Some((target_id, room_share)) = self.choose_leader(view, cluster, summary, admission_share)
                 && let Some(action) = summary.plan_transfer(target_id)
@@ -131,17 +132,18 @@ impl Balance {
         }
         let creation = room.get_history()?.get_creation();
         let room_share = cluster.get_capacity_share(get_room_cost(&creation.settings));
+        let has_players = |peer: &Peer| {
+            peer.has_colocated_players
+                && creation.leader_preference.as_ref().is_some_and(|preference| preference.matches_member(&peer.member))
+        };
         let iter_targets = || {
             view.iter_voter_peers(summary).filter(|peer| {
-                let has_players = peer.has_colocated_players
-                    && creation
-                        .leader_preference
-                        .as_ref()
-                        .is_some_and(|preference| preference.matches_member(&peer.member));
                 peer.is_available()
-                    && (has_players || now_us >= peer.unavailable_us + MIN_AVAILABLE_US)
+                    && !peer.has_long_link_queue()
+                    && (has_players(peer) || now_us >= peer.unavailable_us + MIN_AVAILABLE_US)
                     && replica.has_peer_prefix(peer.member.id)
-                    && !(replica.has_prefix() && room.was_leader_unreached(now_us, peer.member.id))
+                    && (has_players(peer)
+                        || !(replica.has_prefix() && room.was_leader_unreached(now_us, peer.member.id)))
             })
         };
         let choose_target = |is_eligible: &dyn Fn(&Peer) -> bool| {
@@ -157,8 +159,8 @@ impl Balance {
                 has_spare_capacity(peer.utilization, room_share, 1.0) && !room.is_taking_over(now_us)
             });
         }
-        // The room may have moved here because the previous leader did not reach the relay.
-        if room.has_relayed_players(now_us) {
+        // The room may have moved here because the previous leader did not reach the relay. Players reach their own machine.
+        if room.has_relayed_players(now_us) && !view.iter_voter_peers(summary).any(has_players) {
             return None;
         }
         if let Some(preference) = &creation.leader_preference {

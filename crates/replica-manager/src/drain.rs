@@ -1,5 +1,5 @@
 //! A drain is complete when servers that are not draining have acknowledged everything that the node held. Elapsed
-//! time only makes it report what blocks it. See journal/drains.md.
+//! time only makes it report what blocks it. See journal/operations/drains.md.
 
 mod redirects;
 
@@ -39,6 +39,7 @@ struct Remainder {
     undelivered_room_count: usize,
     replay_count: usize,
     has_directory_records: bool,
+    has_registry_role: bool,
     /// An absent client of a room that has moved may know fewer than two servers that stay.
     has_redirects: bool,
 }
@@ -57,6 +58,7 @@ impl fmt::Display for Remainder {
             undelivered_room_count,
             replay_count,
             has_directory_records,
+            has_registry_role,
             has_redirects,
         } = *self;
         let items = [
@@ -65,6 +67,7 @@ impl fmt::Display for Remainder {
             (undelivered_room_count > 0).then(|| format!("the last frames of {undelivered_room_count} ended rooms")),
             (replay_count > 0).then(|| format!("{replay_count} results and replays")),
             has_directory_records.then(|| "directory records".to_owned()),
+            has_registry_role.then(|| "its vote or its report to the registry".to_owned()),
             has_redirects.then(|| "redirects for absent players".to_owned()),
         ];
         let items = Vec::from_iter(items.into_iter().flatten()).join(", ");
@@ -88,6 +91,11 @@ pub struct DrainError {
 }
 
 impl DrainError {
+    /// Returns a list of what the node has not handed over.
+    pub fn describe_remainder(&self) -> String {
+        self.remainder.to_string()
+    }
+
     /// Returns whether the node must exit with this error. Otherwise it keeps serving, and its drain may yet complete.
     pub fn requires_exit(&self) -> bool {
         matches!(self.cause, FailureCause::NoServerStays | FailureCause::Interrupted)
@@ -257,6 +265,7 @@ impl Drain {
             transfer_progress_total,
             pending_publication_count,
         };
+        cluster.set_drained(drain.is_complete);
     }
 
     fn measure_remainder(&self, view: NodeView, cluster: &Cluster, redundancy: &Redundancy) -> Remainder {
@@ -269,6 +278,7 @@ impl Drain {
             undelivered_room_count: 0,
             replay_count: cluster.count_replays_to_hand_over() + view.history.count_dependent_rooms(),
             has_directory_records: !cluster.is_directory_handed_over(),
+            has_registry_role: cluster.is_needed_by_registry(),
             has_redirects: self.is_needed_for_redirects(view, cluster),
         };
         let now_us = view.now_us;

@@ -1,10 +1,10 @@
-//! What a replica without a leader waits for, and how it learns that its room has ended elsewhere.
+//! What a replica without a leader waits for, and how it learns that its room has ended elsewhere or is closed.
 
 use std::collections::BTreeSet;
 
 use framelog_cluster::{Cluster, LossVerdict, StuckReplica};
 use framelog_protocol::{MemberId, NodeId, RoomId};
-use framelog_replication::{LossCause, Recoverability, Replica};
+use framelog_replication::{LossCause, PrefixStatus, Recoverability, Replica};
 use framelog_room::Room;
 
 use crate::{Action, NodeView};
@@ -57,6 +57,13 @@ impl LeaderlessRooms {
                 actions.push(Action::DiscardReplica(room_id));
             }
         }
+        while let Some(room_id) = cluster.poll_closed_room() {
+            let is_leftover =
+                |room: &Room| is_stuck_without_leader(view.now_us, room) && room.get_connection_count() == 0;
+            if view.rooms.find_summary(room_id).is_some_and(|summary| is_leftover(summary.room)) {
+                actions.push(Action::DiscardReplica(room_id));
+            }
+        }
         if view.now_us >= self.next_search_us {
             self.search_rooms(view, cluster, &mut actions);
         }
@@ -64,7 +71,7 @@ impl LeaderlessRooms {
     }
 
     /// Discards or searches for each stuck replica that `actions` does not discard already.
-    fn search_rooms(&mut self, view: NodeView, cluster: &Cluster, actions: &mut Vec<Action>) {
+    fn search_rooms(&mut self, view: NodeView, cluster: &mut Cluster, actions: &mut Vec<Action>) {
         let (mut room_ids, local_id) = (Vec::new(), view.get_local().id.node_id);
         let discarded_count = actions.len();
         for summary in view.iter_rooms().filter(|summary| is_stuck_without_leader(view.now_us, summary.room)) {
@@ -81,6 +88,7 @@ impl LeaderlessRooms {
         }
         let batch = room_ids.chunks(MAX_SEARCH_COUNT).nth(self.batch_index).unwrap_or_default();
         actions.extend(batch.iter().copied().map(Action::LocateRoom));
+        batch.iter().for_each(|room_id| cluster.check_registration(*room_id));
         let has_more = (self.batch_index + 1) * MAX_SEARCH_COUNT < room_ids.len();
         self.batch_index = if has_more { self.batch_index + 1 } else { 0 };
         self.next_search_us = view.now_us + if has_more { BATCH_INTERVAL_US } else { SEARCH_INTERVAL_US };
@@ -124,7 +132,12 @@ pub fn describe_stuck_replica(now_us: u64, local_id: MemberId, room: &Room) -> O
         has_longest_prefix: loss.holder_id == local_id,
         needs_client: loss.cause == LossCause::NeedsClient,
     });
-    is_stuck_without_leader(now_us, room).then(|| StuckReplica { commit_length: replica.get_commit_length(), verdict })
+    let is_unreadable = replica.get_log().get_prefix_status() == PrefixStatus::Unavailable;
+    is_stuck_without_leader(now_us, room).then(|| StuckReplica {
+        commit_length: replica.get_commit_length(),
+        is_unreadable,
+        verdict,
+    })
 }
 
 /// Returns whether the clients of `room` must be told that it is lost. A search must have found no result and no leader,

@@ -7,7 +7,7 @@ use framelog_replication::{Envelope, Replica};
 use crate::balance::Balance;
 use crate::drain::Drain;
 use crate::leaderless_rooms::LeaderlessRooms;
-use crate::readiness::{self, CopyCheck, Readiness, ReadinessRequestQueue};
+use crate::readiness::Readiness;
 use crate::redundancy::Redundancy;
 use crate::repair::{Environment, Repair};
 use crate::{Action, DrainError, NodeView, ReadinessError, RepairMessage, RoomSummary};
@@ -20,7 +20,6 @@ pub struct ReplicaManager {
     balance: Balance,
     drain: Drain,
     readiness: Readiness,
-    readiness_requests: ReadinessRequestQueue,
     leaderless_rooms: LeaderlessRooms,
 }
 
@@ -33,7 +32,7 @@ impl ReplicaManager {
         sender: &Member,
         message: RepairMessage,
     ) -> Vec<Action> {
-        let (now_us, check) = (view.now_us, CopyCheck { view, cluster, redundancy: &self.redundancy });
+        let now_us = view.now_us;
         match message {
             RepairMessage::Suspicion(suspect_id) => self.redundancy.add_suspicion(now_us, sender.id, suspect_id),
             RepairMessage::DrainConfirmation { room_id } => {
@@ -43,8 +42,8 @@ impl ReplicaManager {
             RepairMessage::PrefixFailure { room_id } => {
                 self.repair.replacements.handle_prefix_failure(room_id, sender.id)
             }
-            RepairMessage::HeardPlayers { room_id, seats } => {
-                self.redundancy.add_heard_players(now_us, sender.id, room_id, seats)
+            RepairMessage::PlayersInContact { room_id, seats } => {
+                self.redundancy.add_players_in_contact(now_us, sender.id, room_id, seats)
             }
             RepairMessage::ReservationRequest(request) => {
                 let can_lead = |cluster: &Cluster, cost| self.balance.can_lead_returning_rooms(view, cluster, cost);
@@ -63,13 +62,6 @@ impl ReplicaManager {
             RepairMessage::UnreachedReplica { room_id } => {
                 self.repair.unreached.handle_report(view, room_id, sender.id)
             }
-            RepairMessage::ReadinessRequest(request) => {
-                return readiness::handle_request(&mut self.readiness_requests, check, sender, request);
-            }
-            RepairMessage::ReadinessReply { probe, blocker } => {
-                return Vec::from_iter(self.readiness.handle_reply(check, sender, probe, blocker));
-            }
-            RepairMessage::ReadinessConfirmation => self.readiness.add_confirmation(sender.id),
         }
         Vec::new()
     }
@@ -149,11 +141,8 @@ impl ReplicaManager {
     }
 
     pub fn advance_readiness(&mut self, view: NodeView, cluster: &mut Cluster) -> Vec<Action> {
-        let mut actions = Vec::new();
-        let check = CopyCheck { view, cluster, redundancy: &self.redundancy };
-        self.readiness.advance(check, &mut actions);
-        actions.extend(readiness::answer_requests(&mut self.readiness_requests, check));
-        actions
+        self.readiness.advance(view, cluster, &self.redundancy);
+        Vec::new()
     }
 
     /// `lateness_us` is the event loop's greatest lateness since the previous call.
@@ -195,7 +184,7 @@ impl ReplicaManager {
     }
 
     pub fn is_drained(&self, view: NodeView, cluster: &Cluster) -> bool {
-        self.drain.is_complete(view, cluster, &self.redundancy)
+        cluster.may_exit() && self.drain.is_complete(view, cluster, &self.redundancy)
     }
 
     pub fn find_drain_failure(&self, view: NodeView, cluster: &Cluster, timeout_us: u64) -> Option<DrainError> {

@@ -3,20 +3,15 @@
 use framelog_cluster::ReplicaPriority;
 use framelog_protocol::{DecodeError, Member, MemberId, Reader, RoomId, SeatSet, Writer};
 
-use crate::ReadinessBlocker;
-
 const SUSPICION: u8 = 0;
 const RESERVATION_REQUEST: u8 = 1;
 const RESERVATION_REPLY: u8 = 2;
-const READINESS_REQUEST: u8 = 3;
-const READINESS_CONFIRMATION: u8 = 4;
 const DRAIN_CONFIRMATION: u8 = 5;
 const PREFIX_PROGRESS: u8 = 6;
-const READINESS_REPLY: u8 = 7;
 const UNREACHED_REPLICA: u8 = 8;
 const DRAIN_POSTPONEMENT: u8 = 9;
 const PREFIX_FAILURE: u8 = 10;
-const HEARD_PLAYERS: u8 = 11;
+const PLAYERS_IN_CONTACT: u8 = 11;
 
 /// A leader's question whether the recipient can take a replica.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -44,37 +39,6 @@ impl ReservationRequest {
     }
 }
 
-/// From a node that has started, and knows of `running_node_count` nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ReadinessRequest {
-    pub running_node_count: u32,
-    /// The cost of the largest room that lacks its zone and still has capacity to move to it.
-    pub spare_cost: u32,
-    pub probe: Option<ReadinessProbe>,
-}
-
-/// Makes `target_id` reply to a request of `origin_id` even if it cannot confirm. A third node relays both.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct ReadinessProbe {
-    pub origin_id: MemberId,
-    pub target_id: MemberId,
-    /// Lets the origin ignore a confirmation from before a node stopped.
-    pub generation: u32,
-}
-
-impl ReadinessProbe {
-    fn encode(&self, writer: &mut impl Writer) {
-        self.origin_id.encode(writer);
-        self.target_id.encode(writer);
-        writer.write_u32(self.generation);
-    }
-
-    fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        let (origin_id, target_id) = (MemberId::decode(reader)?, MemberId::decode(reader)?);
-        Ok(Self { origin_id, target_id, generation: reader.read_u32()? })
-    }
-}
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum RepairMessage {
     /// The sender suspects this member, with which it shares a room.
@@ -84,14 +48,6 @@ pub enum RepairMessage {
         room_id: RoomId,
         is_granted: bool,
     },
-    ReadinessRequest(ReadinessRequest),
-    /// The answer to a request with a probe. Without a `blocker` it is a confirmation.
-    ReadinessReply {
-        probe: ReadinessProbe,
-        blocker: Option<ReadinessBlocker>,
-    },
-    /// Nothing that the sender holds lacks a copy or the recipient's zone.
-    ReadinessConfirmation,
     /// The sender leads this room, which has two other copies that count, and is moving no replica of the recipient.
     DrainConfirmation {
         room_id: RoomId,
@@ -112,7 +68,7 @@ pub enum RepairMessage {
         room_id: RoomId,
     },
     /// The sender hears the players of `seats`. The voters of a room tell each other that while one of them drains.
-    HeardPlayers {
+    PlayersInContact {
         room_id: RoomId,
         seats: SeatSet,
     },
@@ -142,19 +98,6 @@ impl RepairMessage {
                 writer.write_u64(room_id.0);
                 writer.write_bool(is_granted);
             }
-            Self::ReadinessRequest(ReadinessRequest { running_node_count, spare_cost, probe }) => {
-                writer.write_u8(READINESS_REQUEST);
-                writer.write_u32(running_node_count);
-                writer.write_u32(spare_cost);
-                writer.write_bool(probe.is_some());
-                probe.inspect(|probe| probe.encode(writer));
-            }
-            Self::ReadinessReply { probe, blocker } => {
-                writer.write_u8(READINESS_REPLY);
-                probe.encode(writer);
-                ReadinessBlocker::encode_optional(blocker, writer);
-            }
-            Self::ReadinessConfirmation => writer.write_u8(READINESS_CONFIRMATION),
             Self::DrainConfirmation { room_id } => {
                 writer.write_u8(DRAIN_CONFIRMATION);
                 writer.write_u64(room_id.0);
@@ -168,8 +111,8 @@ impl RepairMessage {
                 writer.write_u8(UNREACHED_REPLICA);
                 writer.write_u64(room_id.0);
             }
-            Self::HeardPlayers { room_id, seats } => {
-                writer.write_u8(HEARD_PLAYERS);
+            Self::PlayersInContact { room_id, seats } => {
+                writer.write_u8(PLAYERS_IN_CONTACT);
                 writer.write_u64(room_id.0);
                 writer.write_u16(seats.0);
             }
@@ -188,22 +131,12 @@ impl RepairMessage {
             RESERVATION_REPLY => {
                 Self::ReservationReply { room_id: RoomId(reader.read_u64()?), is_granted: reader.read_bool()? }
             }
-            READINESS_REQUEST => Self::ReadinessRequest(ReadinessRequest {
-                running_node_count: reader.read_u32()?,
-                spare_cost: reader.read_u32()?,
-                probe: if reader.read_bool()? { Some(ReadinessProbe::decode(reader)?) } else { None },
-            }),
-            READINESS_REPLY => Self::ReadinessReply {
-                probe: ReadinessProbe::decode(reader)?,
-                blocker: ReadinessBlocker::decode_optional(reader)?,
-            },
-            READINESS_CONFIRMATION => Self::ReadinessConfirmation,
             DRAIN_CONFIRMATION => Self::DrainConfirmation { room_id: RoomId(reader.read_u64()?) },
             DRAIN_POSTPONEMENT => Self::DrainPostponement,
             PREFIX_FAILURE => Self::PrefixFailure { room_id: RoomId(reader.read_u64()?) },
             UNREACHED_REPLICA => Self::UnreachedReplica { room_id: RoomId(reader.read_u64()?) },
-            HEARD_PLAYERS => {
-                Self::HeardPlayers { room_id: RoomId(reader.read_u64()?), seats: SeatSet(reader.read_u16()?) }
+            PLAYERS_IN_CONTACT => {
+                Self::PlayersInContact { room_id: RoomId(reader.read_u64()?), seats: SeatSet(reader.read_u16()?) }
             }
             PREFIX_PROGRESS => {
                 Self::PrefixProgress { room_id: RoomId(reader.read_u64()?), missing_count: reader.read_u32()? }

@@ -3,7 +3,7 @@
 //! **A copy counts while it syncs recent entries and could form a majority with each of the other two.**
 //!
 //! The leader decides. It has each voter's acknowledgements, its own links, and the followers' reports on the link
-//! between them. See journal/copies-that-count.md.
+//! between them. See journal/results/copies-that-count.md.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
@@ -42,7 +42,7 @@ pub(crate) struct Redundancy {
     /// Keyed by the leader and a room that it led when it confirmed.
     drain_confirmations: FxHashMap<(MemberId, RoomId), u64>,
     /// The seats that a voter hears, keyed by that voter and the room.
-    heard_players: FxHashMap<(MemberId, RoomId), (SeatSet, u64)>,
+    players_in_contact: FxHashMap<(MemberId, RoomId), (SeatSet, u64)>,
     /// When this node last sent its own reports.
     sent_us: u64,
 }
@@ -76,8 +76,8 @@ impl Redundancy {
         self.drain_confirmations.retain(|(sender_id, _), _| *sender_id != leader_id);
     }
 
-    pub fn add_heard_players(&mut self, now_us: u64, voter_id: MemberId, room_id: RoomId, seats: SeatSet) {
-        self.heard_players.insert((voter_id, room_id), (seats, now_us + REPORT_LIFETIME_US));
+    pub fn add_players_in_contact(&mut self, now_us: u64, voter_id: MemberId, room_id: RoomId, seats: SeatSet) {
+        self.players_in_contact.insert((voter_id, room_id), (seats, now_us + REPORT_LIFETIME_US));
     }
 
     /// Returns whether the draining `voter_id` hears a player that no other voter hears, or has yet to report.
@@ -86,15 +86,19 @@ impl Redundancy {
         if summary.room.get_ended_us().is_some() {
             return false;
         }
-        let get_heard_seats = |id: MemberId, timeout_us: u64| match id == view.get_local().id {
-            true => Some(summary.room.get_heard_seats(view.now_us.saturating_sub(timeout_us))),
-            false => self.heard_players.get(&(id, summary.room_id)).map(|(seats, _)| *seats),
+        // The other voters may have heard such a player only before it lost its paths to them.
+        if summary.room.has_new_relayed_player(voter_id, view.now_us.saturating_sub(PLAYER_SILENCE_TIMEOUT_US)) {
+            return true;
+        }
+        let get_seats_in_contact = |id: MemberId, timeout_us: u64| match id == view.get_local().id {
+            true => Some(summary.room.get_seats_in_contact(view.now_us.saturating_sub(timeout_us))),
+            false => self.players_in_contact.get(&(id, summary.room_id)).map(|(seats, _)| *seats),
         };
         let others = summary.get_replica().get_members().filter(|voter| voter.id != voter_id);
-        let other_seats = others.filter_map(|voter| get_heard_seats(voter.id, PLAYER_SILENCE_TIMEOUT_US));
+        let other_seats = others.filter_map(|voter| get_seats_in_contact(voter.id, PLAYER_SILENCE_TIMEOUT_US));
         let other_seats = SeatSet(other_seats.fold(0, |bits, seats| bits | seats.0));
         // A former leader has heard a player that has just gone up to 3 s later than its followers.
-        get_heard_seats(voter_id, PLAYER_SILENCE_TIMEOUT_US / 4).is_none_or(|seats| !seats.is_subset(other_seats))
+        get_seats_in_contact(voter_id, PLAYER_SILENCE_TIMEOUT_US / 4).is_none_or(|seats| !seats.is_subset(other_seats))
     }
 
     /// Returns why the copy of `voter_id` does not count. This node must lead the room.
@@ -164,6 +168,7 @@ impl Redundancy {
         };
         !replica.is_changing_membership()
             && replica.is_prefix_replicated()
+            && !self.has_dependent_player(view, summary, leaving_id)
             // Both postpone a move.
             && !summary.room.has_connecting_spectators(view.now_us)
             && !summary.room.is_taking_over(view.now_us)
@@ -196,7 +201,7 @@ impl Redundancy {
         let previous_us = std::mem::replace(&mut self.sent_us, now_us);
         self.suspicions.retain(|_, time_us| now_us < time_us.end);
         self.drain_confirmations.retain(|_, expiry_us| now_us < *expiry_us);
-        self.heard_players.retain(|_, (_, expiry_us)| now_us < *expiry_us);
+        self.players_in_contact.retain(|_, (_, expiry_us)| now_us < *expiry_us);
         let peers = view.detector.get_peers().filter(|peer| peer.is_monitored(now_us));
         let (suspects, live_peers): (Vec<_>, Vec<_>) = peers.partition(|peer| peer.suspected_since_us.is_some());
         let mut messages = Vec::new();
@@ -222,8 +227,8 @@ impl Redundancy {
             for summary in view.iter_live_rooms() {
                 let is_draining = |peer: &Peer| peer.condition.is_draining;
                 if view.get_condition().is_draining || view.iter_voter_peers(summary).any(is_draining) {
-                    let seats = summary.room.get_heard_seats(now_us.saturating_sub(PLAYER_SILENCE_TIMEOUT_US));
-                    let message = RepairMessage::HeardPlayers { room_id: summary.room_id, seats };
+                    let seats = summary.room.get_seats_in_contact(now_us.saturating_sub(PLAYER_SILENCE_TIMEOUT_US));
+                    let message = RepairMessage::PlayersInContact { room_id: summary.room_id, seats };
                     let recipients = view.iter_voter_peers(summary).filter(|peer| peer.suspected_since_us.is_none());
                     messages.extend(recipients.map(|peer| (peer.member, message)));
                 }

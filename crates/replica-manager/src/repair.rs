@@ -1,8 +1,8 @@
 //! Moving leadership and replicas off dead, unhealthy and draining nodes, a few rooms at a time.
 //!
-//! The leader of each room decides. Overload moves rooms only while ill health is the exception among a node's peers:
-//! in a cluster that is overloaded everywhere, each move would add work and pass the overload on. See
-//! journal/overload-everywhere.md.
+//! The leader of each room decides. A slow CPU, disk or link moves rooms only while ill health is the exception among a
+//! node's peers: in a cluster that is slow everywhere, each move would add work and pass the overload on. See
+//! journal/scale/overload-everywhere.md.
 
 mod replacements;
 mod unreached;
@@ -27,6 +27,8 @@ const UNHEALTHY_TIMEOUT_US: u64 = 10_000_000;
 const IDLE_INTERVAL_US: u64 = 500_000;
 /// The rooms that one node re-replicates at a time. They share its catch-up budget.
 const MAX_REPLACEMENT_COUNT: usize = 48;
+/// The same for voters that still answer, while the links are congested. They would look faulty on any other node too.
+const MAX_CONGESTED_REPLACEMENT_COUNT: usize = 1;
 /// Spreading rooms over zones is less urgent than replacing a lost replica, and leaves it most of that budget.
 const MAX_SPREADING_REPLACEMENT_COUNT: usize = 16;
 /// The transfers in one maintenance step. 500 rooms take 0.6 s, and an unhealthy node sheds half as fast.
@@ -108,7 +110,7 @@ impl Repair {
         self.next_pass_us = now_us + IDLE_INTERVAL_US;
         let max_transfer_count = match condition {
             _ if condition.is_draining => DRAIN_TRANSFERS_PER_STEP,
-            _ if view.health.was_recently_overloaded(now_us) && !view.detector.is_ill_health_rare(now_us, true) => 0,
+            _ if view.health.is_slow(now_us) && !view.detector.is_ill_health_rare(now_us, true) => 0,
             // Each of its commits is late, and the followers would take all rooms at once after a crash too.
             _ if has_bad_links => usize::MAX,
             _ if condition.is_unhealthy => UNHEALTHY_TRANSFERS_PER_STEP,
@@ -150,9 +152,15 @@ impl Repair {
         let is_urgent_move_running =
             departure.is_urgent && replica.get_replacement().is_some_and(|(old_id, _)| old_id == departure.member.id);
         (led_room.degraded_since_us, self.next_pass_us) = (Some(degraded_since_us), now_us);
+        let is_staying = view.detector.get_peer(departure.member.id).is_some_and(Peer::is_staying);
+        let max_count = if is_staying && view.detector.is_congested(now_us) {
+            MAX_CONGESTED_REPLACEMENT_COUNT
+        } else {
+            MAX_REPLACEMENT_COUNT
+        };
         if departure.is_due
             && now_us >= led_room.next_attempt_us
-            && self.replacements.can_start_move(environment, summary, MAX_REPLACEMENT_COUNT, departure.is_urgent)
+            && self.replacements.can_start_move(environment, summary, max_count, departure.is_urgent)
             && self.start_move(environment, summary, Some(departure)).is_none()
         {
             led_room.next_attempt_us = now_us + IDLE_INTERVAL_US / 2 + room_id.0 % IDLE_INTERVAL_US;
@@ -340,5 +348,7 @@ fn iter_conditions<'a>(view: NodeView<'a>, summary: RoomSummary<'a>) -> impl Ite
 
 /// Returns whether a replica may move for balance or for a leader preference. A relayed player may reach no other.
 fn allows_optional_move(view: NodeView, summary: RoomSummary) -> bool {
-    iter_conditions(view, summary).all(Condition::is_fit) && !summary.room.has_relayed_players(view.now_us)
+    iter_conditions(view, summary).all(Condition::is_fit)
+        && !summary.room.has_relayed_players(view.now_us)
+        && !view.detector.is_congested(view.now_us)
 }

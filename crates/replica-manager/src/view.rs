@@ -9,9 +9,10 @@ use crate::RoomSummary;
 
 /// The rooms that have a local replica. Each keeps its index for as long as it has one.
 pub trait Rooms {
-    /// Returns one more than the highest index in use.
-    fn get_index_limit(&self) -> u32;
+    /// Iterates in order over the *active* rooms: all but the ended ones that are archived and owe their clients nothing.
+    fn iter_active_indices(&self, first_index: u32) -> Box<dyn Iterator<Item = u32> + '_>;
 
+    /// Returns the number of active rooms.
     fn get_room_count(&self) -> usize;
 
     fn get_summary(&self, index: u32) -> Option<RoomSummary<'_>>;
@@ -40,8 +41,9 @@ impl<'a> NodeView<'a> {
         self.transport.get_condition()
     }
 
+    /// Iterates over the active rooms.
     pub(crate) fn iter_rooms(self) -> impl Iterator<Item = RoomSummary<'a>> {
-        (0..self.rooms.get_index_limit()).filter_map(move |index| self.rooms.get_summary(index))
+        self.rooms.iter_active_indices(0).filter_map(move |index| self.rooms.get_summary(index))
     }
 
     pub(crate) fn iter_live_rooms(self) -> impl Iterator<Item = RoomSummary<'a>> {

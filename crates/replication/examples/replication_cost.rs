@@ -57,7 +57,7 @@ impl Host for MemoryHost {
         false
     }
 
-    fn has_heard_of_cluster(&self) -> bool {
+    fn has_discovered_cluster(&self) -> bool {
         true
     }
 

@@ -24,7 +24,7 @@ const MAX_UNACKNOWLEDGED_COUNT: usize = 1024;
 /// A batch that this many later ones have overtaken is forgotten.
 const MAX_REORDERING_COUNT: usize = 16;
 
-/// A smaller batch may wait until this long after the previous one to its peer. See journal/small-batches.md.
+/// A smaller batch may wait until this long after the previous one to its peer. See journal/scale/small-batches.md.
 const MIN_URGENT_APPEND_COUNT: usize = 6;
 const SMALL_BATCH_INTERVAL_US: u64 = 2500;
 

@@ -1,4 +1,5 @@
-//! Tells a disk that never received a room from one that has deleted the room's tombstone. See `journal/lone-logs.md`.
+//! Tells a disk that never received a room from one that has deleted the room's tombstone. See
+//! `journal/recovery/lone-logs.md`.
 //!
 //! Each boot has a logical clock. Entry 0 records a reading of each first voter's clock, and each disk records when
 //! the newest tombstone that it has deleted was made. If that was before the room's creation, it was not this room's.

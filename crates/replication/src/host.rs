@@ -1,6 +1,6 @@
 //! What a replica needs from the node that runs it.
 
-use framelog_protocol::{BootId, Member, MemberId};
+use framelog_protocol::{BootId, Member, MemberId, NodeId};
 
 use crate::{DeletionWatermark, ShortAppend};
 
@@ -24,8 +24,9 @@ pub trait Host {
     /// Returns the sequence up to which all batches are durable.
     fn get_synced_sequence(&self) -> u64;
 
-    /// Returns the newest boots, at most [`MAX_DISK_BOOT_COUNT`](crate::MAX_DISK_BOOT_COUNT), that have used this WAL. A boot is listed durably before any peer learns of it.
-    /// They tell a node that never received a room from one that lost it with its disk.
+    /// Returns the boots that have used this WAL, oldest first: the newest [`DISK_BOOT_COUNT`](crate::DISK_BOOT_COUNT), and
+    /// all verified ones. A boot is listed durably before any peer learns of it. They tell a node that never received a room
+    /// from one that lost it with its disk.
     fn get_disk_boots(&self) -> &[BootId];
 
     /// Returns the length of the current run of verified boots, which are the newest of [`Self::get_disk_boots`] and
@@ -36,9 +37,14 @@ pub trait Host {
     /// Returns whether the first boot of the current run of verified boots found that the WAL lacks synced writes.
     fn is_disk_outdated(&self) -> bool;
 
+    /// Returns whether that boot found that the node had meanwhile run on a shorter copy of the WAL.
+    fn is_disk_diverged(&self) -> bool {
+        false
+    }
+
     /// Returns whether this boot has heard of most servers of its cluster. Until then it starts no recovery by all nodes,
     /// because three former servers could otherwise continue a room that has moved.
-    fn has_heard_of_cluster(&self) -> bool;
+    fn has_discovered_cluster(&self) -> bool;
 
     /// Returns a time that the logical clock of `member` has reached, or 0 if none is known. That clock never runs back.
     fn get_logical_time(&self, _member: &Member) -> u64 {
@@ -53,6 +59,17 @@ pub trait Host {
     /// Returns whether `member_id` is silent or its node has restarted. A wrong answer costs only time.
     fn is_suspected(&self, member_id: MemberId) -> bool;
 
+    /// Returns whether a running node that this one suspects soon suspects this one too, even if it still hears it.
+    fn is_suspicion_mutual(&self) -> bool {
+        false
+    }
+
+    /// Returns whether an operator has declared the disk of `node_id` destroyed, and no new disk of it is known. The node
+    /// then counts as an answer without a log. A wrong `true` can lose committed entries.
+    fn is_forgotten(&self, _node_id: NodeId) -> bool {
+        false
+    }
+
     /// Returns whether the link to `member_id` has recently lost several datagrams, or is unreliable.
     fn is_link_lossy(&self, _member_id: MemberId) -> bool {
         false
@@ -62,6 +79,17 @@ pub trait Host {
     /// costs only time.
     fn is_link_unreliable(&self, _member_id: MemberId) -> bool {
         false
+    }
+
+    /// Returns whether `member_id`, which may be the local node, shares its machine with its rooms' players. If that
+    /// machine or its link stands still, so do they, and no other leader could serve them.
+    fn has_colocated_players(&self, _member_id: MemberId) -> bool {
+        false
+    }
+
+    /// Returns whether `member_id` has been suspected for [`MACHINE_PAUSE_TIMEOUT_US`](crate::MACHINE_PAUSE_TIMEOUT_US).
+    fn has_machine_failed(&self, member_id: MemberId) -> bool {
+        self.is_suspected(member_id)
     }
 
     /// Returns the measured round trip to `member_id`, or 0 if there is no measurement.

@@ -43,9 +43,9 @@ pub use log::{Log, PrefixStatus};
 pub use loss::{Loss, LossCause};
 pub use quorum::RecoveryRule;
 pub use record::{Restorer, RoomState, is_entries_record};
-pub use replica::{MembershipError, ProposeError, ProvenPrefix, Recoverability, Recovery, Replica, Role};
+pub use replica::{AppendBuffer, MembershipError, ProposeError, ProvenPrefix, Recoverability, Recovery, Replica, Role};
 pub use short_append::{Handle, HandleIssuer, ReceivedAppend, SentAppend, ShortAppend};
-pub use timeouts::MAX_ROUND_TRIP_US;
+pub use timeouts::{MACHINE_PAUSE_TIMEOUT_US, MAX_ROUND_TRIP_US};
 pub use tombstone::Tombstone;
 
 /// The size limit of a message, and of a WAL record other than a checkpoint.
@@ -55,10 +55,10 @@ pub const MAX_MESSAGE_BYTES: usize = 1120;
 pub const MAX_PAYLOAD_BYTES: usize = 1060;
 
 /// The size limit of entry 0's payload, which shares a message with the first configuration.
-pub const MAX_FIRST_PAYLOAD_BYTES: usize = 700;
+pub const MAX_FIRST_PAYLOAD_BYTES: usize = 720;
 
-/// How many boots [`Host::get_disk_boots`] lists at most.
-pub const MAX_DISK_BOOT_COUNT: usize = 128;
+/// How many of its newest boots a WAL lists, and how many boots a status names at most.
+pub const DISK_BOOT_COUNT: usize = 128;
 
 /// The size limit of [`Replica::set_encoded_notes`].
 pub const MAX_NOTES_BYTES: usize = 320;

@@ -8,7 +8,10 @@ mod prefix;
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use framelog_protocol::{INITIAL_CHAIN_HASH, MemberId, Reader, Writer, extend_chain_hash, prefetch, prefetch_prefix};
+use framelog_protocol::{
+    CacheAligned, INITIAL_CHAIN_HASH, MemberId, Reader, Writer, extend_chain_hash, prefetch, prefetch_prefix,
+    round_up_paged_capacity,
+};
 
 use self::prefix::Prefix;
 pub use self::prefix::PrefixStatus;
@@ -41,7 +44,7 @@ pub struct Log {
     last_control_index: u32,
     last_ballot: Ballot,
     /// The boundary at each recent length of the tail, indexed by that length modulo `RECENT_COUNT`.
-    recent: Box<[Boundary; RECENT_COUNT as usize]>,
+    recent: Box<CacheAligned<[Boundary; RECENT_COUNT as usize]>>,
     prefix: Option<Box<Prefix>>,
     /// The control entries of the prefix and the tail with their indices, in order.
     controls: Vec<(u32, Arc<Control>)>,
@@ -55,7 +58,7 @@ impl Default for Log {
             last_ballot: Ballot::default(),
             prefix: None,
             controls: Vec::new(),
-            recent: Box::new([Boundary::INITIAL; _]),
+            recent: Box::new(CacheAligned([Boundary::INITIAL; _])),
         }
     }
 }
@@ -85,7 +88,7 @@ impl Log {
         // The range includes the bytes that the next entry is written to.
         prefetch_prefix(&self.tail.bytes[self.tail.bytes.len().saturating_sub(32)..], 48);
         for length in [self.get_length().wrapping_sub(3), self.get_length() + 1] {
-            prefetch(&self.recent[(length % RECENT_COUNT) as usize]);
+            prefetch(&self.recent.0[(length % RECENT_COUNT) as usize]);
         }
     }
 
@@ -103,8 +106,23 @@ impl Log {
     /// Returns the longest run of whole entries from `start`, up to `end`, that fits `max_bytes`: its end and its
     /// length-prefixed payloads. `end` is clamped to the log's length, and `start` to `end`. Before the tail, the run
     /// ends with the cached one, and is empty unless `start` is [loaded](Self::is_loaded).
-    #[inline]
+    #[inline(always)]
     pub fn get_span(&self, start: u32, end: u32, max_bytes: usize) -> (u32, &[u8]) {
+        if (self.get_tail_start()..=end).contains(&start)
+            && end <= self.get_length()
+            && self.get_length() - start < RECENT_COUNT
+        {
+            let get_offset = |length: u32| self.recent.0[(length % RECENT_COUNT) as usize].offset as usize;
+            let bytes = self.tail.get_bytes(get_offset(start), get_offset(end));
+            if bytes.len() <= max_bytes {
+                return (end, bytes);
+            }
+        }
+        self.find_span(start, end, max_bytes)
+    }
+
+    #[inline(never)]
+    fn find_span(&self, start: u32, end: u32, max_bytes: usize) -> (u32, &[u8]) {
         let mut end = end.min(self.get_length());
         let start = start.min(end);
         let bytes = if start < self.get_tail_start() {
@@ -146,7 +164,7 @@ impl Log {
     #[inline]
     pub(crate) fn get_tail_offset(&self, length: u32) -> usize {
         if self.get_length() - length < RECENT_COUNT {
-            return self.recent[(length % RECENT_COUNT) as usize].offset as usize;
+            return self.recent.0[(length % RECENT_COUNT) as usize].offset as usize;
         }
         self.tail.compute_offset(length)
     }
@@ -154,7 +172,7 @@ impl Log {
     #[inline]
     fn get_tail_boundary(&self, length: u32) -> Boundary {
         if self.get_length() - length < RECENT_COUNT {
-            return self.recent[(length % RECENT_COUNT) as usize];
+            return self.recent.0[(length % RECENT_COUNT) as usize];
         }
         self.tail.compute_boundary(length)
     }
@@ -263,17 +281,19 @@ impl Log {
     #[inline]
     fn reserve_bytes(&mut self, byte_count: usize) {
         // Doubling would leave a third of all log memory unused on average.
-        if self.tail.bytes.capacity() - self.tail.bytes.len() < byte_count {
-            self.tail.bytes.reserve_exact(self.tail.bytes.len() / 4 + 2 * MAX_SEGMENT_BYTES);
+        let used_bytes = self.tail.bytes.len();
+        if self.tail.bytes.capacity() - used_bytes < byte_count {
+            let capacity = round_up_paged_capacity(used_bytes + used_bytes / 4 + byte_count);
+            self.tail.bytes.reserve_exact(capacity - used_bytes);
         }
     }
 
     /// Counts the next entry, which has `payload` and ends after `byte_count` bytes of the tail.
     #[inline(always)]
     fn index_entry(&mut self, payload: &[u8], byte_count: usize) {
-        let hash = extend_chain_hash(self.recent[(self.get_length() % RECENT_COUNT) as usize].hash, payload);
+        let hash = extend_chain_hash(self.recent.0[(self.get_length() % RECENT_COUNT) as usize].hash, payload);
         let boundary = self.tail.index_entry(hash, byte_count);
-        self.recent[(self.get_length() % RECENT_COUNT) as usize] = boundary;
+        self.recent.0[(self.get_length() % RECENT_COUNT) as usize] = boundary;
     }
 
     /// Notes that the next entry is a control entry.
@@ -288,7 +308,7 @@ impl Log {
         (self.last_control_index, self.last_ballot) =
             self.controls.last().map(|(index, control)| (*index, control.ballot)).unwrap_or_default();
         for recent_length in length.saturating_sub(RECENT_COUNT - 1).max(self.get_tail_start())..=length {
-            self.recent[(recent_length % RECENT_COUNT) as usize] = self.tail.compute_boundary(recent_length);
+            self.recent.0[(recent_length % RECENT_COUNT) as usize] = self.tail.compute_boundary(recent_length);
         }
     }
 

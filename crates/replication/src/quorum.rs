@@ -1,6 +1,6 @@
 //! Which sets of nodes may choose a leader. `docs/internals/replication.md` numbers the conditions.
 
-use framelog_protocol::{DecodeError, Member, MemberId, Reader, Writer};
+use framelog_protocol::{DecodeError, Member, MemberId, NodeId, Reader, Writer};
 
 use crate::configuration::Configuration;
 use crate::status::{Status, read_variant};
@@ -57,13 +57,15 @@ pub(crate) enum Quorum {
     Voters,
     /// Two voters or their verified successors.
     Successors,
-    /// Every node, two of them with a log.
+    /// Every node that is not forgotten, two of them with a log.
     AllNodes,
 }
 
 /// What a candidate may count besides running voters and logs.
 #[derive(Clone, Copy, Debug)]
-pub(crate) struct QuorumOptions {
+pub(crate) struct QuorumOptions<'a> {
+    /// The nodes that need not answer, because an operator has declared their disks destroyed.
+    pub forgotten_ids: &'a [NodeId],
     pub counts_successors: bool,
     /// Whether a disk with nothing of the room is known not to have deleted it.
     pub is_deletion_excluded: bool,
@@ -88,7 +90,8 @@ pub(crate) fn find_quorum(
     } else if options.counts_successors && has_majority(Answer::is_voter_or_successor) {
         Some(Quorum::Successors)
     } else {
-        let has_all_nodes = configuration.get_members().all(|voter| find_answer(voter.id).is_some());
+        let has_answered = |id: MemberId| find_answer(id).is_some() || options.forgotten_ids.contains(&id.node_id);
+        let has_all_nodes = configuration.get_members().all(|voter| has_answered(voter.id));
         (has_all_nodes && has_majority(|answer, voter_id| answer.status.covers(voter_id))).then_some(Quorum::AllNodes)
     }
 }

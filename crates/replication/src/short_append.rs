@@ -1,4 +1,5 @@
-//! The append of a steady room, in which a handle stands for the room and the ballot. See journal/append-batches.md.
+//! The append of a steady room, in which a handle stands for the room and the ballot. See
+//! journal/performance/append-batches.md.
 
 use std::num::NonZeroU32;
 

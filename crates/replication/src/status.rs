@@ -5,7 +5,7 @@ use framelog_protocol::{BootId, DecodeError, MemberId, Reader, Writer};
 use crate::ballot::Position;
 use crate::configuration::CommittedNodes;
 use crate::persistent_state::PersistentState;
-use crate::{Ballot, DeletionWatermark, Host, Loss, MAX_DISK_BOOT_COUNT, ProvenPrefix};
+use crate::{Ballot, DISK_BOOT_COUNT, DeletionWatermark, Host, Loss, ProvenPrefix};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) enum Activity {
@@ -37,11 +37,12 @@ pub(crate) struct Status {
     pub position: Position,
     pub commit_length: u32,
     pub has_joined: bool,
-    /// The low 32 bits of the boot ids that have used the sender's disk. Once it has joined, only the verified ones.
+    /// The low 32 bits of the boot ids that have used the sender's disk, oldest first. See [`select_boots`].
     pub disk_boots: Vec<u32>,
-    /// See [`Host::get_verified_boot_count`].
+    /// How many of the newest `disk_boots` are verified. See [`Host::get_verified_boot_count`].
     pub verified_boot_count: u8,
     pub is_disk_outdated: bool,
+    pub is_disk_diverged: bool,
     pub deletion_watermark: Option<DeletionWatermark>,
     pub activity: Activity,
     pub vote: Vote,
@@ -53,19 +54,27 @@ pub(crate) struct Status {
 }
 
 impl Status {
-    /// Returns the status of a node that has `state` and no log.
-    pub fn from_state(state: &PersistentState, activity: Activity, host: &impl Host) -> Self {
-        let (boot_ids, verified_boot_count) = (host.get_disk_boots(), host.get_verified_boot_count());
-        let first_index = if state.has_joined { boot_ids.len().saturating_sub(verified_boot_count) } else { 0 };
+    /// Returns the status of a node that has `state` and no log. `is_member` selects the boots that the room names.
+    pub fn from_state(
+        state: &PersistentState,
+        activity: Activity,
+        is_member: impl Fn(BootId) -> bool,
+        host: &impl Host,
+    ) -> Self {
+        let deletion_watermark = host.get_deletion_watermark().filter(|_| !state.has_joined);
+        let is_named =
+            |boot_id| is_member(boot_id) || deletion_watermark.is_some_and(|watermark| watermark.boot_id == boot_id);
+        let (disk_boots, verified_boot_count) = select_boots(state, is_named, host);
         Self {
             ballot: state.ballot,
             position: state.floor,
             commit_length: 0,
             has_joined: state.has_joined,
-            disk_boots: boot_ids[first_index..].iter().map(|id| id.0 as u32).collect(),
-            verified_boot_count: verified_boot_count.min(boot_ids.len()) as u8,
+            disk_boots,
+            verified_boot_count,
             is_disk_outdated: host.is_disk_outdated(),
-            deletion_watermark: host.get_deletion_watermark().filter(|_| !state.has_joined),
+            is_disk_diverged: host.is_disk_diverged(),
+            deletion_watermark,
             activity,
             vote: Vote::None,
             committed_nodes: state.removal.clone(),
@@ -78,9 +87,11 @@ impl Status {
     /// that lost its disk and has copied only part of the log again did not. A voter that never ran has acknowledged
     /// nothing.
     pub fn covers(&self, voter: MemberId) -> bool {
+        // The voter may have run on the copy of a diverged disk, after that disk had joined.
+        let has_joined = self.has_joined && !self.is_disk_diverged;
         voter.boot_id == BootId::UNKNOWN
             || self.is_successor_of(voter)
-            || (!self.is_disk_outdated && (self.has_joined || self.disk_boots.contains(&(voter.boot_id.0 as u32))))
+            || (!self.is_disk_outdated && (has_joined || self.disk_boots.contains(&(voter.boot_id.0 as u32))))
     }
 
     /// Returns whether the sender's disk is proven to have every synced write of `voter`, a boot of its node.
@@ -102,6 +113,7 @@ impl Status {
         self.disk_boots.iter().for_each(|boot_id| writer.write_u32(*boot_id));
         writer.write_u8(self.verified_boot_count);
         writer.write_bool(self.is_disk_outdated);
+        writer.write_bool(self.is_disk_diverged);
         DeletionWatermark::encode_optional(self.deletion_watermark, writer);
         writer.write_u8(self.activity as u8);
         writer.write_u8(self.vote as u8);
@@ -122,6 +134,7 @@ impl Status {
             disk_boots: read_disk_boots(reader)?,
             verified_boot_count: reader.read_u8()?,
             is_disk_outdated: reader.read_bool()?,
+            is_disk_diverged: reader.read_bool()?,
             deletion_watermark: DeletionWatermark::decode_optional(reader)?,
             activity: read_variant(reader, &[Leading, Following, Electable, Waiting, Empty, Ended], "activity")?,
             vote: read_variant(reader, &[Vote::None, Vote::Pending, Vote::Granted], "vote")?,
@@ -132,9 +145,28 @@ impl Status {
     }
 }
 
+/// Returns the boots for a status, and how many of them are verified. A node that has joined needs only the verified ones,
+/// unless its disk has diverged. Beyond [`DISK_BOOT_COUNT`], the oldest boots that `is_named` rejects are omitted.
+fn select_boots(state: &PersistentState, is_named: impl Fn(BootId) -> bool, host: &impl Host) -> (Vec<u32>, u8) {
+    let boot_ids = host.get_disk_boots();
+    let first_verified_index = boot_ids.len().saturating_sub(host.get_verified_boot_count());
+    let first_index = if state.has_joined && !host.is_disk_diverged() { first_verified_index } else { 0 };
+    let excess_count = (boot_ids.len() - first_index).saturating_sub(DISK_BOOT_COUNT);
+    let (mut selected_ids, mut verified_count, mut omitted_count) = (Vec::new(), 0, 0);
+    for (index, &boot_id) in boot_ids.iter().enumerate().skip(first_index) {
+        if omitted_count < excess_count && !is_named(boot_id) {
+            omitted_count += 1;
+        } else {
+            selected_ids.push(boot_id.0 as u32);
+            verified_count += u8::from(index >= first_verified_index);
+        }
+    }
+    (selected_ids, verified_count)
+}
+
 fn read_disk_boots(reader: &mut Reader) -> Result<Vec<u32>, DecodeError> {
     match usize::from(reader.read_u8()?) {
-        boot_count @ ..=MAX_DISK_BOOT_COUNT => (0..boot_count).map(|_| reader.read_u32()).collect(),
+        boot_count @ ..=DISK_BOOT_COUNT => (0..boot_count).map(|_| reader.read_u32()).collect(),
         _ => Err(DecodeError::Invalid("boot count")),
     }
 }

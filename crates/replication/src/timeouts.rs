@@ -1,5 +1,5 @@
 //! The timeouts between the replicas of a room. Each is a margin for scheduling and loss, plus the measured time of
-//! the exchange that it waits for. See journal/timeouts-from-round-trips.md.
+//! the exchange that it waits for. See journal/failover/timeouts-from-round-trips.md.
 
 use framelog_protocol::{MAX_TICK_HZ, MemberId};
 
@@ -7,6 +7,8 @@ use crate::{Host, MAX_PAYLOAD_BYTES};
 
 /// The longest supported round trip between two servers of a room.
 pub const MAX_ROUND_TRIP_US: u64 = 250_000;
+/// A leader with colocated players keeps its rooms through this much silence, unless one of them asks for another.
+pub const MACHINE_PAUSE_TIMEOUT_US: u64 = 1_000_000;
 /// A slower disk is faulty, and must not slow down the timers that route around it.
 const MAX_SYNC_US: u64 = 100_000;
 
@@ -70,12 +72,12 @@ impl Timeouts {
     }
 
     /// Returns the time from a request to a reply that waits for the peer's disk, with half as much again for jitter.
-    fn get_exchange_us(self) -> u64 {
+    pub fn get_exchange_us(self) -> u64 {
         (self.round_trip_us + self.sync_us) * 3 / 2
     }
 
     /// Returns how long a peer may take to sync an entry that has arrived.
-    pub fn get_sync_allowance_us(self) -> u64 {
+    pub fn get_sync_margin_us(self) -> u64 {
         self.sync_us * 3 / 2
     }
 

@@ -88,6 +88,10 @@ impl Tombstone {
         self.former_members.as_ref().map_or(0, |former_members| former_members.notify(find_member, host))
     }
 
+    pub fn has_former_members(&self) -> bool {
+        self.former_members.is_some()
+    }
+
     /// Writes the tombstone to the WAL again. Once the returned batch is durable, the room needs no earlier one.
     pub fn write_snapshot(&self, host: &mut impl Host) -> u64 {
         let record_type = if self.is_ended { RecordType::EndedTombstone } else { RecordType::Tombstone };
@@ -95,6 +99,7 @@ impl Tombstone {
     }
 
     pub(crate) fn get_status(&self, host: &impl Host) -> Status {
-        Status::from_state(&self.state, if self.is_ended { Activity::Ended } else { Activity::Empty }, host)
+        let activity = if self.is_ended { Activity::Ended } else { Activity::Empty };
+        Status::from_state(&self.state, activity, |_| false, host)
     }
 }

@@ -152,6 +152,12 @@ impl HistoryStore {
         self.repair.inspect_room(room_id, environment);
     }
 
+    /// May move the entries of an ended room to its files. Call it once a second while the room is archived and owes
+    /// no client any entries.
+    pub fn inspect_idle_room(&mut self, room_id: RoomId, host: &mut impl HistoryHost) {
+        self.flusher.inspect_idle_room(room_id, &mut Environment::new(&self.config, &mut self.counters, host));
+    }
+
     /// Retires the files that no replica uses. Call it once a second.
     pub fn collect_garbage(&mut self, host: &mut impl HistoryHost) {
         let environment = &mut Environment::new(&self.config, &mut self.counters, host);

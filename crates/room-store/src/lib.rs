@@ -14,5 +14,5 @@ mod wal_rooms;
 pub use history::{HistoryConfig, HistoryCounters, HistoryHost, HistoryStore, PrefixUpdate, StepOutcome};
 pub use migration::batch_v3::count_version_3_boots;
 pub use wal_batches::WalBatches;
-pub use wal_format::is_legacy_batch;
+pub use wal_format::{ShortIdProof, is_legacy_batch};
 pub use wal_rooms::WalRooms;

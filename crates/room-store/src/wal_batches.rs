@@ -7,9 +7,9 @@ use std::collections::{BTreeSet, VecDeque};
 
 use framelog_marker::{DiskProof, LogId, RestoredLog};
 use framelog_protocol::{BootId, DecodeError, MemberId, Reader, RoomId};
-use framelog_replication::{DeletionWatermark, MAX_DISK_BOOT_COUNT, is_entries_record};
+use framelog_replication::{DISK_BOOT_COUNT, DeletionWatermark, is_entries_record};
 
-use crate::wal_format::BatchCodec;
+use crate::wal_format::{BatchCodec, ShortIdProof};
 
 /// The record under this id lists the boots that have used the WAL.
 pub(crate) const BOOT_LIST_ID: RoomId = RoomId(u64::MAX);
@@ -145,7 +145,8 @@ impl WalBatches {
     pub fn start(&mut self, boot_id: BootId) {
         self.codec.clear();
         self.boot_ids.push(boot_id);
-        self.boot_ids.drain(..self.boot_ids.len().saturating_sub(MAX_DISK_BOOT_COUNT));
+        let retained_count = DISK_BOOT_COUNT.max(self.proof.verified_boot_count);
+        self.boot_ids.drain(..self.boot_ids.len().saturating_sub(retained_count));
         self.boot_sequence = self.open_sequence;
         self.write_boot_list();
     }
@@ -189,17 +190,17 @@ impl WalBatches {
         }
     }
 
-    /// Loads what [`Self::write_record`] reads for each of `room_ids` into the cache.
-    #[inline]
-    pub fn load_short_ids(&self, room_ids: impl Iterator<Item = RoomId>) {
-        room_ids.for_each(|room_id| self.codec.load_short_id(room_id));
-    }
-
     /// Adds a record to the open batch, and returns that batch's sequence.
     #[inline]
     pub fn write_record(&mut self, room_id: RoomId, record: &[u8]) -> u64 {
+        self.write_record_with_proof(room_id, &mut ShortIdProof::default(), record)
+    }
+
+    /// Like [`Self::write_record`], but faster with the `proof` that the room's previous call has left.
+    #[inline]
+    pub fn write_record_with_proof(&mut self, room_id: RoomId, proof: &mut ShortIdProof, record: &[u8]) -> u64 {
         let allows_short_id = is_room_id(room_id) && is_entries_record(record);
-        self.codec.encode_record(&mut self.open_batch, room_id, record, allows_short_id);
+        self.codec.encode_record(&mut self.open_batch, (room_id, proof), record, allows_short_id);
         self.open_sequence
     }
 

@@ -10,7 +10,7 @@
 //! entries use one. Each snapshot of a room starts with another record, so a reader knows all ids that it needs.
 
 use framelog_protocol::{DecodeError, Reader, RoomId, Writer};
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 
 /// The records of version 2 have no dual-stack address, and version 3 has no attachments.
 const BATCH_VERSION: u8 = 5;
@@ -30,39 +30,68 @@ pub(crate) fn get_short_id(room_id: RoomId) -> ShortId {
     (room_id.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as ShortId
 }
 
+/// What a room keeps, so that its next record needs no lookup of its short id. The default proves nothing.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct ShortIdProof {
+    /// One more than [`BatchCodec::generation`] when the short id stood for the room, and was not shared.
+    next_generation: u32,
+}
+
 /// The meaning of each short id, for the writer or for a reader of consecutive batches.
 #[derive(Debug, Default)]
 pub(crate) struct BatchCodec {
-    room_ids: FxHashMap<ShortId, RoomId>,
+    /// Each with whether another room has written that short id.
+    room_ids: FxHashMap<ShortId, (RoomId, bool)>,
+    /// The short ids that were shared at the latest [`Self::clear`]. They get no proof, so sharing them again voids none.
+    formerly_shared_ids: FxHashSet<ShortId>,
+    /// It grows whenever a short id that may have a proof loses its meaning. At its maximum no proof is valid.
+    generation: u32,
 }
 
 impl BatchCodec {
     /// Makes the next record of each room carry the full id.
     pub fn clear(&mut self) {
-        self.room_ids.clear();
+        let shared_ids = self.room_ids.drain().filter_map(|(short_id, (_, is_shared))| is_shared.then_some(short_id));
+        self.formerly_shared_ids = shared_ids.collect();
+        self.generation = self.generation.saturating_add(1);
     }
 
-    /// Loads what [`Self::encode_record`] looks up. A map has no prefetch, but the misses of consecutive lookups overlap.
+    /// `proof` must have been used with no other room or codec.
     #[inline]
-    pub fn load_short_id(&self, room_id: RoomId) {
-        std::hint::black_box(self.room_ids.contains_key(&get_short_id(room_id)));
-    }
-
-    #[inline]
-    pub fn encode_record(&mut self, batch: &mut Vec<u8>, room_id: RoomId, record: &[u8], allows_short_id: bool) {
+    pub fn encode_record(
+        &mut self,
+        batch: &mut Vec<u8>,
+        (room_id, proof): (RoomId, &mut ShortIdProof),
+        record: &[u8],
+        allows_short_id: bool,
+    ) {
         if batch.is_empty() {
             batch.write_u8(BATCH_VERSION);
         }
-        let short_id = get_short_id(room_id);
-        if allows_short_id && self.room_ids.get(&short_id) == Some(&room_id) {
+        let is_defined =
+            self.generation.checked_add(1) == Some(proof.next_generation) || self.define_short_id(room_id, proof);
+        if allows_short_id && is_defined {
             batch.write_varint(2 * record.len() as u64);
-            batch.write_bytes(&short_id.to_le_bytes());
+            batch.write_bytes(&get_short_id(room_id).to_le_bytes());
         } else {
-            self.room_ids.insert(short_id, room_id);
             batch.write_varint(2 * record.len() as u64 + 1);
             batch.write_u64(room_id.0);
         }
         batch.write_bytes(record);
+    }
+
+    /// Makes the short id of `room_id` stand for it, renews `proof` if it can, and returns whether the id already did.
+    #[inline(never)]
+    fn define_short_id(&mut self, room_id: RoomId, proof: &mut ShortIdProof) -> bool {
+        let (old_count, short_id) = (self.room_ids.len(), get_short_id(room_id));
+        let was_shared = self.formerly_shared_ids.contains(&short_id);
+        let (owner_id, is_shared) = self.room_ids.entry(short_id).or_insert((room_id, false));
+        let was_owner = std::mem::replace(owner_id, room_id) == room_id;
+        if !was_owner && !std::mem::replace(is_shared, true) && !was_shared {
+            self.generation = self.generation.saturating_add(1);
+        }
+        proof.next_generation = if *is_shared || was_shared { 0 } else { self.generation.wrapping_add(1) };
+        was_owner && self.room_ids.len() == old_count
     }
 
     /// Passes each record to `visit_record`, with its room, or with its short id if no decoded batch has defined that.
@@ -81,11 +110,11 @@ impl BatchCodec {
             let header: usize = reader.read_varint()?;
             let room_id = if header & 1 == 1 {
                 let room_id = RoomId(reader.read_u64()?);
-                self.room_ids.insert(get_short_id(room_id), room_id);
+                self.room_ids.insert(get_short_id(room_id), (room_id, false));
                 Ok(room_id)
             } else {
                 let short_id = ShortId::from_le_bytes(reader.read_array()?);
-                self.room_ids.get(&short_id).copied().ok_or(short_id)
+                self.room_ids.get(&short_id).map(|(room_id, _)| *room_id).ok_or(short_id)
             };
             visit_record(room_id, reader.read_bytes(header / 2)?)?;
         }
@@ -103,7 +132,7 @@ mod tests {
     #[test]
     fn only_the_batches_of_earlier_releases_are_legacy() {
         let mut batch = Vec::new();
-        BatchCodec::default().encode_record(&mut batch, RoomId(1), &[7], false);
+        BatchCodec::default().encode_record(&mut batch, (RoomId(1), &mut ShortIdProof::default()), &[7], false);
         assert!(!is_legacy_batch(&batch));
         assert!((1..=4).all(|version| is_legacy_batch(&[version])));
     }
@@ -112,10 +141,16 @@ mod tests {
     fn colliding_ids_resolve_from_each_rooms_first_full_record_in_every_suffix() {
         let room_ids = Vec::from_iter((0..).map(RoomId).filter(|room_id| get_short_id(*room_id) < 2).take(5));
         let (mut random, mut writer, mut records) = (StdRng::seed_from_u64(1), BatchCodec::default(), Vec::new());
+        let (mut proofs, mut reference_writer) = ([ShortIdProof::default(); 5], BatchCodec::default());
         for _ in 0..300 {
-            let (mut batch, room_id) = (Vec::new(), room_ids[random.random_range(0..room_ids.len())]);
-            let allows_short_id = random.random_bool(0.8);
-            writer.encode_record(&mut batch, room_id, &[7], allows_short_id);
+            if random.random_bool(0.1) {
+                [&mut writer, &mut reference_writer].into_iter().for_each(BatchCodec::clear);
+            }
+            let (index, allows_short_id) = (random.random_range(0..room_ids.len()), random.random_bool(0.8));
+            let (mut batch, mut expected, room_id) = (Vec::new(), Vec::new(), room_ids[index]);
+            writer.encode_record(&mut batch, (room_id, &mut proofs[index]), &[7], allows_short_id);
+            reference_writer.encode_record(&mut expected, (room_id, &mut Default::default()), &[7], allows_short_id);
+            assert_eq!(batch, expected, "a proof has changed the record");
             records.push((room_id, allows_short_id, batch));
         }
         assert!(records.iter().any(|(.., batch)| batch.len() == 5));

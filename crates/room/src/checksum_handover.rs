@@ -79,6 +79,7 @@ impl<'a> OpenReports<'a> {
         writer.write_u8(self.generation);
     }
 
+    #[inline]
     pub fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         let batch = ChecksumBatch {
             first_frame: reader.read_varint()?,
@@ -90,6 +91,7 @@ impl<'a> OpenReports<'a> {
     }
 
     /// An attachment starts with a varint that is no longer used.
+    #[inline]
     fn decode_attachment(attachment: &'a [u8]) -> Option<Self> {
         let mut reader = Reader::new(attachment);
         reader.read_varint::<u64>().ok()?;
@@ -105,9 +107,16 @@ impl<'a> OpenReports<'a> {
     ) {
         let get_key = |reports: &OpenReports| (reports.seats, reports.generation, reports.batch.first_frame);
         let first_frame = self.batch.first_frame;
-        let missing_mask = (replica.iter_attachments().filter_map(OpenReports::decode_attachment))
+        let may_have_key = |attachment: &&[u8]| {
+            let mut reader = Reader::new(attachment);
+            reader.read_varint::<u64>().is_ok() && reader.read_varint() == Ok(first_frame)
+        };
+        let missing_mask = (replica.iter_attachments().filter(may_have_key).filter_map(OpenReports::decode_attachment))
             .filter(|stored| get_key(stored) == get_key(&self))
             .fold(u64::MAX, |mask, stored| mask & stored.batch.skipped_mask);
+        if missing_mask & !self.batch.skipped_mask == 0 {
+            return;
+        }
         let new_reports = self.batch.iter().filter(|(frame, _)| missing_mask >> (frame - first_frame) & 1 == 1);
         let block = ChecksumBlock::new(first_frame, new_reports);
         if let Some(batch) = block.get_batch() {

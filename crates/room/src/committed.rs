@@ -19,6 +19,8 @@ pub(crate) struct LogChanges {
     pub has_recovered: bool,
     /// A seat was left, expired or kicked, or the match has ended.
     pub has_closure: bool,
+    /// The entries included entry 0.
+    pub has_creation: bool,
     /// A seat's absence began in one of the frames.
     pub has_new_absence: bool,
     /// The entries showed for the first time that no frame follows.
@@ -202,8 +204,8 @@ impl CommittedLog {
         let history = match &mut self.history {
             Some(history) => history,
             absent => {
-                changes.has_new_status = true;
-                absent.insert(History::from_first_entry(payloads.next().unwrap_or_default())?)
+                (changes.has_new_status, changes.has_creation) = (true, true);
+                absent.insert(History::from_first_entry_with_report(payloads.next().unwrap_or_default())?)
             }
         };
         let old_frame_count = history.get_frame_count();
@@ -222,6 +224,7 @@ impl CommittedLog {
                         self.frame_index.late_frames.append_timing(history.get_frame_count(), timing)
                     }
                     Some(Annotation::Silence { frame_count, .. }) => changes.has_new_absence |= frame_count == 1,
+                    Some(Annotation::Report | Annotation::Supervision) => {}
                     None => changes.has_new_status = true,
                 },
                 Entry::Action { seats, action: Action::Digest(digest) } => {
@@ -251,7 +254,7 @@ impl CommittedLog {
     /// Returns the state after the whole `log`, committed or not.
     pub fn decode_log(&self, log: &Log) -> Result<History, DecodeError> {
         let mut payloads = log.get_payloads(self.get_length(), log.get_length());
-        let decode_first_entry = || History::from_first_entry(payloads.next().unwrap_or_default());
+        let decode_first_entry = || History::from_first_entry_with_report(payloads.next().unwrap_or_default());
         let mut history = self.history.clone().map_or_else(decode_first_entry, Ok)?;
         for payload in payloads {
             history.apply(payload)?;

@@ -2,7 +2,7 @@
 
 use framelog_protocol::{DatagramQueue, GatewayHeader, Member, MemberId, Receipt};
 
-use crate::SnapshotMemory;
+use crate::{QualityHistograms, SnapshotMemory};
 
 /// Downstream traffic that yields to live frames, each kind under its own per-thread budget.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -27,6 +27,8 @@ pub struct RoomCounters {
     pub expired_seat_total: u64,
     pub desync_total: u64,
     pub rebase_total: u64,
+    /// Frames that were closed in groups because the node was overloaded.
+    pub grouped_frame_total: u64,
     pub relayed_message_total: u64,
     /// Elections won after the leader was lost or handed over; a room's first term is not counted.
     pub takeover_total: u64,
@@ -35,6 +37,7 @@ pub struct RoomCounters {
     pub recovery_by_all_replicas_total: u64,
     /// Recoveries by two voters or their verified successors.
     pub recovery_by_majority_total: u64,
+    pub quality: QualityHistograms,
 }
 
 pub trait Host: framelog_replication::Host {
@@ -52,8 +55,41 @@ pub trait Host: framelog_replication::Host {
     /// Returns whether the room's share of the budget of `class` covers `datagram_count` datagrams, and counts them if so.
     fn take_datagram_budget(&mut self, class: TrafficClass, content: TrafficContent, datagram_count: u32) -> bool;
 
+    /// Returns the longest time that a group of the room's frames may span, which is 0 unless the node is overloaded.
+    fn get_group_duration_us(&self) -> u64 {
+        0
+    }
+
+    /// Returns whether the node's own link is full, although it has degraded all its rooms.
+    fn is_link_full(&self) -> bool {
+        false
+    }
+
+    /// Returns whether some peer has been suspected for longer than a pause lasts.
+    fn has_lasting_suspicion(&self) -> bool {
+        false
+    }
+
+    /// Returns whether the node is too overloaded to serve another spectator.
+    fn refuses_spectators(&self) -> bool {
+        false
+    }
+
     /// Returns how long a successor would take to replace this node after a crash.
     fn estimate_failover_us(&self) -> u64;
+
+    fn is_draining(&self, member_id: MemberId) -> bool;
+
+    /// Returns whether `peer_id` has been paused for a large part of the last seconds, so that its next silence is
+    /// probably another pause.
+    fn is_pausing_often(&self, _peer_id: MemberId) -> bool {
+        false
+    }
+
+    /// Returns when the latest heartbeat of `peer_id` arrived.
+    fn get_last_contact_time_us(&self, _peer_id: MemberId) -> u64 {
+        0
+    }
 
     /// Returns the size of the jump of the local clock, once the node's latest stall has turned out to be one.
     fn get_clock_jump_us(&self) -> Option<u64> {
@@ -77,6 +113,9 @@ pub trait Host: framelog_replication::Host {
     fn sign_receipt(&self, length: u32, hash: u64, epoch: u64) -> u32;
 
     fn verify_receipt(&self, receipt: Receipt) -> bool;
+
+    /// Returns the wall clock. Only the match's report uses it.
+    fn get_unix_time_ms(&self) -> u64;
 
     fn get_snapshot_memory(&mut self) -> &mut SnapshotMemory;
 

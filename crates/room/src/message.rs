@@ -21,7 +21,7 @@ const _: () = assert!(MAX_RELAYED_BYTES > framelog_protocol::MAX_FRAME_INPUT_BYT
 /// The first byte of a message.
 #[derive(Clone, Copy, Debug, strum::FromRepr)]
 #[repr(u8)]
-enum RoomMessageKind {
+pub(crate) enum RoomMessageKind {
     Progress = 0,
     Relay = 1,
     Contact = 2,
@@ -29,7 +29,7 @@ enum RoomMessageKind {
     LastFrameAge = 4,
     SpectatorDeadline = 5,
     RecordAge = 6,
-    HandshakeAllowance = 8,
+    HandshakeMargin = 8,
     Differences = 9,
     OpenReports = 10,
     Session = 11,
@@ -80,7 +80,7 @@ pub(crate) enum RoomMessage<'a> {
     /// From a replica whose node has archived the room: the retention that has passed there.
     RecordAge { age_s: u32 },
     /// From the leader: the time that the absent browser of `seats` needs for its handshakes.
-    HandshakeAllowance { seats: SeatSet, allowance_ms: u16 },
+    HandshakeMargin { seats: SeatSet, margin_ms: u16 },
     /// From the leader.
     Differences(DifferenceSummary),
     /// From the leader.
@@ -115,7 +115,7 @@ impl<'a> RoomMessage<'a> {
             Self::Age { milestone: Milestone::LastFrame, .. } => RoomMessageKind::LastFrameAge,
             Self::SpectatorDeadline { .. } => RoomMessageKind::SpectatorDeadline,
             Self::RecordAge { .. } => RoomMessageKind::RecordAge,
-            Self::HandshakeAllowance { .. } => RoomMessageKind::HandshakeAllowance,
+            Self::HandshakeMargin { .. } => RoomMessageKind::HandshakeMargin,
             Self::Differences(_) => RoomMessageKind::Differences,
             Self::OpenReports(_) => RoomMessageKind::OpenReports,
             Self::Session(_) => RoomMessageKind::Session,
@@ -142,9 +142,9 @@ impl<'a> RoomMessage<'a> {
             }
             Self::Age { age_ms, .. } | Self::SpectatorDeadline { age_ms } => writer.write_varint(age_ms),
             Self::RecordAge { age_s } => writer.write_varint(age_s),
-            Self::HandshakeAllowance { seats, allowance_ms } => {
+            Self::HandshakeMargin { seats, margin_ms } => {
                 writer.write_u16(seats.0);
-                writer.write_varint(allowance_ms);
+                writer.write_varint(margin_ms);
             }
             Self::Differences(summary) => summary.encode(writer),
             Self::OpenReports(reports) => reports.encode(writer),
@@ -207,8 +207,8 @@ impl<'a> RoomMessage<'a> {
             Kind::LastFrameAge => Self::Age { milestone: Milestone::LastFrame, age_ms: reader.read_varint()? },
             Kind::SpectatorDeadline => Self::SpectatorDeadline { age_ms: reader.read_varint()? },
             Kind::RecordAge => Self::RecordAge { age_s: reader.read_varint()? },
-            Kind::HandshakeAllowance => {
-                Self::HandshakeAllowance { seats: SeatSet(reader.read_u16()?), allowance_ms: reader.read_varint()? }
+            Kind::HandshakeMargin => {
+                Self::HandshakeMargin { seats: SeatSet(reader.read_u16()?), margin_ms: reader.read_varint()? }
             }
             Kind::Differences => Self::Differences(DifferenceSummary::decode(reader)?),
             Kind::OpenReports => Self::OpenReports(OpenReports::decode(reader)?),
@@ -241,7 +241,7 @@ mod tests {
             RoomMessage::Age { milestone: Milestone::LastFrame, age_ms: 1 },
             RoomMessage::SpectatorDeadline { age_ms: 1 },
             RoomMessage::RecordAge { age_s: 1 },
-            RoomMessage::HandshakeAllowance { seats, allowance_ms: 300 },
+            RoomMessage::HandshakeMargin { seats, margin_ms: 300 },
             RoomMessage::ProvenPrefix(ProvenPrefix { length: 1, chain_hash: 2, epoch: 3 }),
             RoomMessage::TakeoverRequest(ClientKind::Player),
             RoomMessage::TakeoverRequest(ClientKind::Spectator),

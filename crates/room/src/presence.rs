@@ -1,11 +1,11 @@
-//! The reconnect window, and whether a session is served. See `journal/reconnect-window.md`.
+//! The reconnect window, and whether a session is served. See `journal/seats/reconnect-window.md`.
 //!
 //! Each contact with a player starts a [`Window`] on two clocks. *Room time* counts confirmed frames: it stops
 //! in a pause, and means the same on every replica and after a restart. *Local time* goes on where there are no frames.
 //! Windows merge by their maximum, whether they come from the log, a datagram, another replica or this replica's disk.
 //! A seat expires when the merged window has passed on both clocks, and the client socket has been read up to its end.
 
-mod handshake_allowances;
+mod handshake_margins;
 mod late_returns;
 mod sessions;
 #[cfg(test)]
@@ -15,7 +15,7 @@ use framelog_protocol::{Entry, HandshakeNonce, Hello, History, MAX_SEAT_COUNT, M
 use framelog_replication::Replica;
 use smallvec::SmallVec;
 
-use self::handshake_allowances::HandshakeAllowances;
+use self::handshake_margins::HandshakeMargins;
 pub(crate) use self::sessions::ClaimVerdict;
 use self::sessions::Sessions;
 use crate::Host;
@@ -38,14 +38,14 @@ const MAX_FRAME_DELAY_US: u64 = 300_000;
 /// A return is refused at most this long after the window, so no allowance below may reach it.
 const MAX_EXCESS_US: u64 = 1_000_000;
 /// A datagram that may have waited in the socket is dated this long after the earliest time at which it can have arrived.
-const QUEUE_ALLOWANCE_US: u64 = 500_000;
+const QUEUE_MARGIN_US: u64 = 500_000;
 /// The frames that players queue in a pause are confirmed at once after it, so room time runs on for this long.
-const PAUSE_ALLOWANCE_US: u64 = 700_000;
+const PAUSE_MARGIN_US: u64 = 700_000;
 /// A leader that has never heard a player may be at an address that the player has yet to be redirected to. A browser
 /// gets at least this time for its handshakes.
 const REDIRECT_ALLOWANCE_US: u64 = 700_000;
 const _: () = assert!(
-    QUEUE_ALLOWANCE_US < MAX_EXCESS_US && PAUSE_ALLOWANCE_US < MAX_EXCESS_US && REDIRECT_ALLOWANCE_US < MAX_EXCESS_US
+    QUEUE_MARGIN_US < MAX_EXCESS_US && PAUSE_MARGIN_US < MAX_EXCESS_US && REDIRECT_ALLOWANCE_US < MAX_EXCESS_US
 );
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +71,7 @@ impl Arrival {
     /// Returns whether the datagram shows that its sender is still there.
     #[inline]
     pub fn is_recent(self) -> bool {
-        self.queue_delay_us <= QUEUE_ALLOWANCE_US
+        self.queue_delay_us <= QUEUE_MARGIN_US
     }
 
     /// Returns whether `history` has the frames that were due at the arrival. A replica that lags commits frames too.
@@ -84,13 +84,13 @@ impl Arrival {
 
     /// Dates the datagram no earlier than `arrival_us`, which its sender's clock implies.
     fn limit_queue_delay(self, arrival_us: u64) -> Self {
-        let max_delay_us = self.now_us.saturating_sub(arrival_us) + QUEUE_ALLOWANCE_US;
+        let max_delay_us = self.now_us.saturating_sub(arrival_us) + QUEUE_MARGIN_US;
         Self { queue_delay_us: self.queue_delay_us.min(max_delay_us), ..self }
     }
 
     #[inline]
     fn get_time_us(self) -> u64 {
-        self.now_us.saturating_sub(self.queue_delay_us.saturating_sub(QUEUE_ALLOWANCE_US))
+        self.now_us.saturating_sub(self.queue_delay_us.saturating_sub(QUEUE_MARGIN_US))
     }
 }
 
@@ -130,8 +130,7 @@ impl Window {
     fn from_unreported_contact(history: &History, seats: SeatSet, frame_us: u64) -> Self {
         let (logged, timeout_us) =
             (Self::from_log(history, seats, frame_us), get_presence_timeout_us(history.get_settings()));
-        let is_imprecise =
-            timeout_us > UNREPORTED_CONTACT_US && !is_absent(history, seats) && !history.has_all_frames();
+        let is_imprecise = is_log_imprecise(history) && !is_absent(history, seats) && !history.has_all_frames();
         let shift =
             |end_us: u64| if is_imprecise { end_us.saturating_sub(timeout_us) } else { end_us + UNREPORTED_CONTACT_US };
         Self { end_room_time_us: shift(logged.end_room_time_us), end_us: shift(logged.end_us) }
@@ -170,6 +169,12 @@ fn get_window_us(history: &History) -> u64 {
     history.get_settings().get_reconnect_window_us()
 }
 
+/// Returns whether a late frame can stand for a contact that is older than [`UNREPORTED_CONTACT_US`].
+#[inline]
+fn is_log_imprecise(history: &History) -> bool {
+    get_presence_timeout_us(history.get_settings()) > UNREPORTED_CONTACT_US
+}
+
 #[inline]
 fn get_room_time_us(history: &History) -> u64 {
     history.get_settings().get_frame_time_us(history.get_frame_count())
@@ -204,9 +209,19 @@ fn is_present_in_running_log(history: &History, seats: SeatSet, frame_us: u64, t
         && !is_absent(history, seats)
 }
 
+/// Returns whether the newest frame of a running match is recent at `time_us`, and dates a contact of `seats` by their input.
+#[inline(always)]
+fn has_current_input(history: &History, seats: SeatSet, frame_us: u64, time_us: u64) -> bool {
+    const { assert!(MAX_FRAME_DELAY_US <= UNREPORTED_CONTACT_US) };
+    time_us < frame_us + MAX_FRAME_DELAY_US
+        && get_slot_kind(history, seats) == Some(SlotKind::Input)
+        && history.get_frame_count() > 0
+        && !(history.has_all_frames() || history.has_queued_frames() || is_log_imprecise(history))
+}
+
 /// Limits the end of a window from another log, which a recovery may have shortened, to what a contact could start now.
 fn limit_window_end(end_room_time_us: u64, history: &History) -> u64 {
-    end_room_time_us.min(get_room_time_us(history) + PAUSE_ALLOWANCE_US + get_window_us(history))
+    end_room_time_us.min(get_room_time_us(history) + PAUSE_MARGIN_US + get_window_us(history))
 }
 
 /// Returns whether `report` is of a contact since the previous report.
@@ -244,7 +259,7 @@ pub(crate) fn forward_report(
 #[derive(Clone, Copy, Debug, Default)]
 struct Player {
     seats: SeatSet,
-    /// From this replica's own contacts. Only these and `leader_end_us` are repeated: each hop adds its delay.
+    /// From this replica's own contacts. Only these local times and `leader_end_us` are repeated: each hop adds its delay.
     direct: Window,
     /// The local end from this replica's term as the leader, until it follows another.
     leader_end_us: u64,
@@ -282,12 +297,12 @@ pub(crate) struct Presence {
 #[derive(Debug, Default)]
 struct ColdState {
     /// When this replica last committed a recovery as the leader, whose log is current. It gives a local time to the
-    /// contacts from before a restart: a long prediction window queues more frames than `PAUSE_ALLOWANCE_US` covers.
+    /// contacts from before a restart: a long prediction window queues more frames than `PAUSE_MARGIN_US` covers.
     recovery: Option<ClockReading>,
     /// The seats from which a hello has reached this replica, on a transport without handshakes of its own.
     hello_seats: SeatSet,
     sessions: Sessions,
-    handshake_allowances: HandshakeAllowances,
+    handshake_margins: HandshakeMargins,
     /// Until this time the other replicas may know of contacts that this one does not. It is `u64::MAX` while this
     /// replica hears none of them.
     missing_reports_until_us: u64,
@@ -316,7 +331,7 @@ impl Presence {
 
     /// Returns the local time until which a slow browser's return can still arrive after the last frame.
     fn get_extended_end_us(&self, player: &Player) -> u64 {
-        player.get_window().end_us + self.cold.handshake_allowances.get_extension_us(player.seats)
+        player.get_window().end_us + self.cold.handshake_margins.get_extension_us(player.seats)
     }
 
     /// Returns the access of `sender` after the committed `history`.
@@ -340,15 +355,15 @@ impl Presence {
 
     /// Judges a message of `sender` as a claim against the holder in `history`.
     #[cold]
-    pub fn judge_claim(
+    pub fn validate_claim(
         &mut self,
         now_us: u64,
         history: &History,
         sender: Sender,
-        is_holder_heard: Option<bool>,
+        has_holder_contact: Option<bool>,
     ) -> ClaimVerdict {
         match is_claimant(history, sender) {
-            true => self.cold.sessions.judge_claim(now_us, history, sender, is_holder_heard),
+            true => self.cold.sessions.validate_claim(now_us, history, sender, has_holder_contact),
             false => ClaimVerdict::Accept,
         }
     }
@@ -364,13 +379,13 @@ impl Presence {
         self.has_browser
     }
 
-    pub fn get_handshake_allowances(&mut self) -> &mut HandshakeAllowances {
-        &mut self.cold.handshake_allowances
+    pub fn get_handshake_margins(&mut self) -> &mut HandshakeMargins {
+        &mut self.cold.handshake_margins
     }
 
     /// Takes in the leader's report of the allowance of `seats`.
-    pub fn handle_handshake_allowance(&mut self, seats: SeatSet, allowance_ms: u16) {
-        self.cold.handshake_allowances.set_allowance_ms(seats, allowance_ms);
+    pub fn handle_handshake_margin(&mut self, seats: SeatSet, margin_ms: u16) {
+        self.cold.handshake_margins.set_margin_ms(seats, margin_ms);
         self.has_browser = true;
     }
 
@@ -380,8 +395,8 @@ impl Presence {
 
     /// Takes in whether `replica` hears another one, which reports its own contacts and forwards the third one's.
     pub fn update_peer_contact(&mut self, now_us: u64, replica: &Replica, host: &impl Host) {
-        let is_heard = |member: &Member| member.id != host.get_local().id && !host.is_suspected(member.id);
-        self.cold.missing_reports_until_us = match replica.get_contacts().any(is_heard) {
+        let is_in_contact = |member: &Member| member.id != host.get_local().id && !host.is_suspected(member.id);
+        self.cold.missing_reports_until_us = match replica.get_contacts().any(is_in_contact) {
             true => self.cold.missing_reports_until_us.min(now_us + 2 * REPORT_INTERVAL_US),
             false => u64::MAX,
         };
@@ -414,7 +429,7 @@ impl Presence {
         frame_us: u64,
         seats: SeatSet,
     ) -> u64 {
-        let extension_us = self.cold.handshake_allowances.get_extension_us(seats);
+        let extension_us = self.cold.handshake_margins.get_extension_us(seats);
         (self.get_window_end_us(tail, frame_us, seats) + extension_us + queue_delay_us).saturating_sub(now_us)
     }
 
@@ -510,7 +525,7 @@ impl Presence {
         let (seats, session_id) = (hello.grant.get_seats(), hello.session_id);
         self.cold.hello_seats.0 &= !seats.0;
         self.cold.hello_seats.0 |= if hello.has_transport_handshake { 0 } else { seats.0 };
-        self.cold.handshake_allowances.handle_hello(seats, hello.has_transport_handshake);
+        self.cold.handshake_margins.handle_hello(seats, hello.has_transport_handshake);
         self.has_browser |= hello.has_transport_handshake;
         let is_new = !seats.is_empty() && self.cold.sessions.record_hello(arrival.now_us, hello, welcome_nonce);
         let Some(history) = committed.get_history().filter(|_| is_new) else { return };
@@ -523,26 +538,31 @@ impl Presence {
     }
 
     /// Takes in a datagram from a session of `seats` that is not refused.
-    #[inline]
+    #[inline(always)]
     pub fn handle_contact(&mut self, arrival: Arrival, seats: SeatSet, committed: &CommittedLog, timers: &mut Timers) {
         let Some(history) = committed.get_history() else { return };
         let Some(player) = self.players.iter_mut().find(|player| player.seats == seats) else { return };
         let (time_us, frame_us) = (arrival.get_time_us(), committed.get_frame_commit_us());
-        let max_lead_us = if history.get_frame_count() == 0 { 0 } else { PAUSE_ALLOWANCE_US };
+        let max_lead_us = if history.get_frame_count() == 0 { 0 } else { PAUSE_MARGIN_US };
         let end_room_time_us = get_room_time_us(history) + get_window_us(history) + time_us.min(frame_us + max_lead_us);
         let window = Window {
             end_room_time_us: end_room_time_us.saturating_sub(frame_us),
             end_us: time_us + get_window_us(history),
         };
+        // The log shows such a contact, so it needs neither a local time nor a report.
+        let is_logged = arrival.is_recent() && has_current_input(history, seats, frame_us, time_us);
         // Room time suffices while frames go on. A local time would be too late if this node's clock then stopped.
         // A replica that reads old datagrams also commits old frames, whose commit times do not date room time.
         let needs_local_time = !arrival.is_recent()
-            || !is_present_in_running_log(history, seats, frame_us, time_us) && !arrival.is_log_on_schedule(history);
+            || !is_logged
+                && !is_present_in_running_log(history, seats, frame_us, time_us)
+                && !arrival.is_log_on_schedule(history);
         player.direct =
             player.direct.merge(Window { end_us: if needs_local_time { window.end_us } else { 0 }, ..window });
         // If a leader was stalled for long, either the room was paused or the frame that records this does not commit.
         self.unrecorded_seats.0 |= if arrival.is_recent() || arrival.is_at_leader { seats.0 } else { 0 };
-        if window.end_us > Window::from_unreported_contact(history, seats, frame_us).end_us
+        if !is_logged
+            && window.end_us > Window::from_unreported_contact(history, seats, frame_us).end_us
             && !timers.is_running(Timer::ContactReport)
         {
             timers.set(Timer::ContactReport, Some(arrival.now_us));
@@ -571,12 +591,19 @@ impl Presence {
     ) -> Option<u64> {
         let history = committed.get_history()?;
         let (settings, mut next_us) = (history.get_settings(), None);
+        let is_following = replica.get_leader().is_some() && !replica.is_leader();
         for (index, player) in self.players.iter().enumerate() {
             let (seats, direct) = (player.seats, player.get_reported_window());
             // The frames that were queued in a pause may have advanced room time by more than local time.
             let (end_us, remaining_us) = (direct.end_us, direct.end_us.saturating_sub(now_us));
             let local_end_room_time_us = if remaining_us > 0 { get_room_time_us(history) + remaining_us } else { 0 };
-            let end_room_time_us = direct.end_room_time_us.max(local_end_room_time_us);
+            // At a slow tick rate the log cannot date a recent contact, and the replica that had it may have died.
+            let is_recent =
+                settings.get_frame_time_us(history.get_silent_frame_count(seats)) < get_presence_timeout_us(settings);
+            let is_repeated =
+                is_log_imprecise(history) && is_recent && (lacks_current_input(history, seats) || !is_following);
+            let repeated_end_room_time_us = if is_repeated { player.indirect.end_room_time_us } else { 0 };
+            let end_room_time_us = direct.end_room_time_us.max(local_end_room_time_us).max(repeated_end_room_time_us);
             let unreported = Window::from_unreported_contact(history, seats, committed.get_frame_commit_us());
             let is_running = is_present_in_running_log(history, seats, committed.get_frame_commit_us(), now_us);
             let is_later_in_room_time = (is_running || lacks_current_input(history, seats))
@@ -593,7 +620,14 @@ impl Presence {
                 let is_leaderless = replica.get_leader().is_none();
                 let report =
                     ContactReport { seats, end_room_time_us, remaining_us, is_leaderless, is_forwarded: false };
-                RoomMessage::Contact(report).broadcast(replica, host);
+                // The reports of all stalled rooms would keep a full link full. They are repeated, and needed only to
+                // keep a seat from expiring.
+                let absence_us = history
+                    .get_group_state(seats)
+                    .map_or(0, |state| settings.get_frame_time_us(state.absent_frame_count));
+                if !host.is_link_full() || history.has_all_frames() || absence_us >= get_window_us(history) / 2 {
+                    RoomMessage::Contact(report).broadcast(replica, host);
+                }
                 next_us = Some(now_us + REPORT_INTERVAL_US);
             }
         }
@@ -628,7 +662,7 @@ impl Presence {
             if std::mem::replace(&mut self.cold.finished_generations[seat], state.generation) != state.generation {
                 self.finished_seats.0 &= !SeatSet::from_seat(seat).0;
                 self.cold.hello_seats.0 &= !SeatSet::from_seat(seat).0;
-                self.cold.handshake_allowances.set_allowance_ms(SeatSet::from_seat(seat), 0);
+                self.cold.handshake_margins.set_margin_ms(SeatSet::from_seat(seat), 0);
                 // The log dates a reopening only to within a tick.
                 let is_recent =
                     history.get_settings().get_frame_time_us(state.absent_frame_count) < UNREPORTED_CONTACT_US;
@@ -646,7 +680,7 @@ impl Presence {
         if let Some(age) = changes.stop {
             self.stop_room_time(now, age, history);
         }
-        if changes.has_new_absence || changes.stop.is_some() {
+        if changes.has_new_absence || changes.stop.is_some() || is_log_imprecise(history) {
             timers.set(Timer::ContactReport, Some(now_us));
         }
         if history.has_ended() {
@@ -694,7 +728,7 @@ impl Presence {
             };
             // The log dates a contact up to a tick too late.
             let tick_us = history.get_settings().get_frame_time_us(1);
-            let is_browser = self.cold.handshake_allowances.is_browser(player.seats);
+            let is_browser = self.cold.handshake_margins.is_browser(player.seats);
             let allowance_us = if is_browser { REDIRECT_ALLOWANCE_US.saturating_sub(tick_us) } else { 0 };
             let excess_us = now.room_time_us.saturating_sub(end_room_time_us);
             let end_us = (now.convert_window_end(end_room_time_us, history) + allowance_us).saturating_sub(excess_us);

@@ -1,4 +1,4 @@
-//! The receipts that players send while their streams are interrupted. See `journal/memory-snapshots.md`.
+//! The receipts that players send while their streams are interrupted. See `journal/recovery/memory-snapshots.md`.
 //!
 //! A receipt proves that a prefix was committed. A replica that lacks that prefix supports no shorter log, so a player can
 //! stop a room whose disks have lost frames. It has no other part in a recovery.

@@ -173,7 +173,7 @@ impl RelayedPlayers {
     }
 
     /// Takes in a seated player's message, direct or from the follower `relay_id`.
-    #[inline]
+    #[inline(always)]
     pub fn handle_message(&mut self, now_us: u64, seats: SeatSet, upstream: &Upstream, relay_id: Option<MemberId>) {
         match relay_id {
             Some(relay_id) if upstream.wants_relay && !self.contains(seats) => {
@@ -201,11 +201,18 @@ impl RelayedPlayers {
         extend_series(&mut self.cut_off_reports, seats, now_us) >= TRANSFER_DELAY_US
     }
 
-    /// Returns a relaying follower and starts over, if more than half of `present_players` have been relayed for a while.
+    /// Returns whether `relay_id` has begun to relay a player after `since_us`.
+    pub fn has_new_player(&self, relay_id: MemberId, since_us: u64) -> bool {
+        self.players.iter().any(|player| player.relay_id == relay_id && player.since_us > since_us)
+    }
+
+    /// Returns a relaying follower that `can_lead` and starts over, if more than half of `present_players` have been relayed
+    /// for a while.
     pub fn take_majority_relay(
         &mut self,
         now_us: u64,
         present_players: impl Iterator<Item = SeatSet> + Clone,
+        can_lead: impl Fn(MemberId) -> bool,
     ) -> Option<MemberId> {
         let find_player = |seats| self.players.iter().find(|player| player.seats == seats);
         let mut lasting_players = present_players
@@ -213,7 +220,7 @@ impl RelayedPlayers {
             .filter_map(find_player)
             .filter(|player| now_us >= player.since_us + TRANSFER_DELAY_US);
         let is_majority = 2 * lasting_players.clone().count() > present_players.count();
-        let relay_id = lasting_players.next().filter(|_| is_majority)?.relay_id;
+        let relay_id = lasting_players.find(|player| is_majority && can_lead(player.relay_id))?.relay_id;
         self.players.clear();
         Some(relay_id)
     }
@@ -252,8 +259,8 @@ mod tests {
             (Upstream { wants_relay: true, ..Upstream::default() }, (0..3).map(SeatSet::from_seat));
         players.handle_message(0, SeatSet::from_seat(0), &upstream, relay_id);
         players.handle_message(1, SeatSet::from_seat(1), &upstream, relay_id);
-        let targets =
-            [0, 1, 2].map(|offset_us| players.take_majority_relay(TRANSFER_DELAY_US + offset_us, present.clone()));
+        let targets = [0, 1, 2]
+            .map(|offset_us| players.take_majority_relay(TRANSFER_DELAY_US + offset_us, present.clone(), |_| true));
         assert_eq!(targets, [None, relay_id, None]);
     }
 }

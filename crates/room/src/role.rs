@@ -1,6 +1,6 @@
 //! What this replica does for the match, and the state that exists only in that role.
 
-use framelog_protocol::{Entry, History, MemberId, SeatSet};
+use framelog_protocol::{Entry, History, LeaderChangeReason, MemberId, SeatSet};
 use framelog_replication::{Ballot, RecoveryRule, Replica, Role as ReplicaRole};
 
 use crate::Host;
@@ -54,7 +54,7 @@ impl Role {
     }
 }
 
-/// A change of the leader that is timed so that players do not notice it. See `journal/deploys.md`.
+/// A change of the leader that is timed so that players do not notice it. See `journal/operations/deploys.md`.
 #[derive(Clone, Copy, Debug)]
 struct PlannedTransfer {
     target_id: MemberId,
@@ -158,6 +158,8 @@ pub(crate) struct Leadership {
     leaderless_since_us: Option<u64>,
     /// The latest leader other than this replica.
     previous_leader_id: Box<Option<MemberId>>,
+    /// Why this replica last took over.
+    takeover_reason: Option<LeaderChangeReason>,
 }
 
 impl Leadership {
@@ -177,6 +179,10 @@ impl Leadership {
 
     pub fn get_previous_leader_id(&self) -> Option<MemberId> {
         *self.previous_leader_id
+    }
+
+    pub fn get_takeover_reason(&self) -> Option<LeaderChangeReason> {
+        self.takeover_reason
     }
 
     pub fn get_leaderless_since_us(&self) -> Option<u64> {
@@ -206,9 +212,15 @@ impl Leadership {
     }
 
     fn count_takeover(&mut self, replica: &Replica, host: &mut impl Host) {
-        let is_failover = self.previous_leader_id.take().is_some_and(|leader_id| host.is_suspected(leader_id));
+        let previous_leader_id = self.previous_leader_id.take();
+        let is_failover = previous_leader_id.is_some_and(|leader_id| host.is_suspected(leader_id));
         let recovery = replica.get_last_recovery().filter(|recovery| recovery.length > replica.get_commit_length());
         let rule = recovery.map(|recovery| recovery.rule);
+        self.takeover_reason = Some(match rule {
+            Some(_) => LeaderChangeReason::Recovery,
+            None if is_failover || previous_leader_id.is_none() => LeaderChangeReason::Failover,
+            None => LeaderChangeReason::Handover,
+        });
         let counters = host.get_counters();
         counters.takeover_total += 1;
         counters.failover_total += u64::from(is_failover);
@@ -248,6 +260,7 @@ mod tests {
                 schedule,
                 committed_frame_count: 0,
                 frame_commit_us: 0,
+                group_duration_us: 0,
             };
             let sequencer = Sequencer::new(&mut context, committed.get_history().unwrap().clone(), 0);
             assert_eq!(Leader::new(0, sequencer).plan_transfer(0, target_id), !is_stopped);

@@ -2,15 +2,20 @@
 
 mod claims;
 mod control;
+mod frame_buffer;
 mod messages;
 mod players;
 mod prefetch;
+mod segments;
 mod status;
 mod transitions;
 
-use framelog_replication::Replica;
+use framelog_protocol::MemberId;
+use framelog_replication::{Replica, SentAppend};
 
+pub use self::frame_buffer::FrameBuffer;
 use crate::agreed_frames::AgreedFrames;
+use crate::colocation::HedgeSeries;
 use crate::committed::{CommittedLog, LogChanges};
 use crate::delivery::{Delivery, DeliveryView, SnapshotCache};
 use crate::final_delivery::FinalDelivery;
@@ -49,6 +54,7 @@ struct ColdComponents {
     agreed_frames: AgreedFrames,
     final_delivery: FinalDelivery,
     snapshots: SnapshotCache,
+    hedges: HedgeSeries,
 }
 
 impl Room {
@@ -109,6 +115,12 @@ impl Room {
         result
     }
 
+    /// See [`Replica::record_redundant_result`]. It makes no stage due.
+    #[inline]
+    pub fn record_redundant_result(&mut self, sender_id: MemberId, append: &SentAppend) -> bool {
+        self.replica.record_redundant_result(sender_id, append)
+    }
+
     fn handle_timeout(&mut self, now_us: u64) {
         self.due_stages.insert(self.timers.get_due_stages(now_us));
         if self.replica.get_next_deadline_us().is_some_and(|deadline_us| deadline_us <= now_us) {
@@ -143,9 +155,22 @@ impl Room {
 
     #[inline]
     fn split_role(&mut self, now_us: u64) -> (&mut Role, SequencerContext<'_>) {
-        let Self { role, replica, inputs, presence, schedule, committed, .. } = self;
+        let Self { role, replica, inputs, presence, schedule, committed, delivery, .. } = self;
+        let group_duration_us = delivery.get_group_duration_us();
         let (committed_frame_count, frame_commit_us) = (committed.get_frame_count(), committed.get_frame_commit_us());
-        (role, SequencerContext { now_us, replica, inputs, presence, schedule, committed_frame_count, frame_commit_us })
+        (
+            role,
+            SequencerContext {
+                now_us,
+                replica,
+                inputs,
+                presence,
+                schedule,
+                committed_frame_count,
+                frame_commit_us,
+                group_duration_us,
+            },
+        )
     }
 
     #[inline]

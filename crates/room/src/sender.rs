@@ -35,7 +35,7 @@ impl Sender {
     }
 
     /// Returns whether the latest claim of the seats in `history` is this session's.
-    #[inline]
+    #[inline(always)]
     pub fn is_holder(self, history: &History) -> bool {
         history
             .get_group_state(self.seats)
@@ -44,14 +44,14 @@ impl Sender {
 
     /// Like [`Self::is_holder`], for seats that are not closed. This implies that `history` does not refuse the session,
     /// so a steady message needs no other check.
-    #[inline]
+    #[inline(always)]
     pub fn holds_open_seats(self, history: &History) -> bool {
         self.is_holder(history)
             && history.get_group_state(self.seats).is_some_and(|state| state.status == SeatStatus::Claimed)
     }
 
     /// Classifies a player by the `committed` history and, on a leader, the `tail` of its whole log.
-    #[inline]
+    #[inline(always)]
     pub fn classify(self, committed: Option<&History>, tail: Option<&History>) -> SenderClass {
         match tail.or(committed) {
             Some(newest) if !self.is_holder(newest) => match self.has_outdated_handshake(newest) {

@@ -37,6 +37,7 @@ pub struct TestHost {
     pub counters: RoomCounters,
     snapshot_memory: crate::SnapshotMemory,
     pub has_player_outage: bool,
+    pub client_queue_delay_us: u64,
     pub budgeted_datagram_count: u32,
 }
 
@@ -69,7 +70,7 @@ impl framelog_replication::Host for TestHost {
         false
     }
 
-    fn has_heard_of_cluster(&self) -> bool {
+    fn has_discovered_cluster(&self) -> bool {
         true
     }
 
@@ -107,7 +108,7 @@ impl crate::Host for TestHost {
     }
 
     fn get_client_queue_delay_us(&self) -> u64 {
-        0
+        self.client_queue_delay_us
     }
 
     fn get_gateway_header(&self) -> Option<GatewayHeader> {
@@ -119,7 +120,15 @@ impl crate::Host for TestHost {
         true
     }
 
+    fn is_draining(&self, _: MemberId) -> bool {
+        false
+    }
+
     fn estimate_failover_us(&self) -> u64 {
+        0
+    }
+
+    fn get_unix_time_ms(&self) -> u64 {
         0
     }
 
@@ -178,6 +187,7 @@ fn create_host(member_index: u8) -> TestHost {
         client_datagrams,
         counters,
         has_player_outage: false,
+        client_queue_delay_us: 0,
         budgeted_datagram_count: 0,
     }
 }

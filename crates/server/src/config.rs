@@ -2,6 +2,7 @@
 
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
@@ -10,11 +11,15 @@ use framelog_protocol::{BootstrapAddress, ServerAddress, ServerId, Zone};
 use serde::Deserialize;
 
 use crate::advertised_address::{choose_peer_ip, resolve_advertised_address, resolve_client_address};
+use crate::bucket::Bucket;
+use crate::credentials::CredentialStore;
+use crate::data_directory::read_or_draw_server_id;
 use crate::gateway_config::GatewayOptions;
 use crate::option_text::{read_options_file, trim_option_value};
-use crate::secrets::{Secret, read_secrets};
+use crate::secrets::Secret;
 
 pub(crate) const MAX_THREAD_COUNT: u16 = 64;
+const MAX_RETENTION_WITH_BUCKET_S: u32 = 86_400;
 const DEFAULT_CLIENT_PORT: u16 = 7700;
 const DEFAULT_PEER_PORT: u16 = 7800;
 const DEFAULT_API_PORT: u16 = 7900;
@@ -26,7 +31,8 @@ pub enum IoBackend {
     #[default]
     Socket,
     // It bypasses the kernel's UDP stack, which is most of a server's CPU time. It is off by default because it needs
-    // privileges and takes the interface's XDP hook. Turn it on for dedicated machines. See journal/af-xdp.md.
+    // privileges and takes the interface's XDP hook. Turn it on for dedicated machines. See
+    // journal/performance/af-xdp.md.
     /// AF_XDP on the interface of --listen; needs CAP_NET_ADMIN, CAP_NET_RAW, CAP_BPF and CAP_IPC_LOCK
     Xdp,
 }
@@ -39,6 +45,18 @@ pub enum LogFormat {
     Json,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize, clap::ValueEnum)]
+#[serde(rename_all = "lowercase")]
+pub enum Bootstrap {
+    /// Found a cluster if every seed has an empty disk, and no running cluster contacts them
+    #[default]
+    Auto,
+    // It rules out a second cluster when all seeds lose their disks behind a partition. It is off by default because a
+    // first start would never complete. Turn it on once the cluster exists. See journal/registry/metadata-founding.md.
+    /// Only join an existing cluster
+    Never,
+}
+
 /// The options as given. Each key of the TOML file is a field name.
 #[derive(Clone, Debug, Default, Deserialize, clap::Args)]
 #[serde(default, deny_unknown_fields)]
@@ -47,7 +65,7 @@ pub struct ServeOptions {
     #[arg(long, env = "FRAMELOG_CONFIG", value_name = "FILE")]
     #[serde(skip)]
     pub config: Option<PathBuf>,
-    /// Number that is unique in the cluster and constant across restarts (required)
+    /// Number that is unique in the cluster and constant across restarts [default: drawn, and kept in --data-directory]
     #[arg(long, env = "FRAMELOG_ID")]
     pub id: Option<u32>,
     /// Failure domain; a room's replicas are spread over zones [default: default]
@@ -71,6 +89,9 @@ pub struct ServeOptions {
     /// Peer addresses of a few servers of the cluster, separated by commas
     #[arg(long, env = "FRAMELOG_SEEDS", value_name = "HOST:PORT", value_delimiter = ',')]
     pub seeds: Option<Vec<String>>,
+    /// Whether this server may found a new cluster [default: auto]
+    #[arg(long, env = "FRAMELOG_BOOTSTRAP", value_name = "MODE")]
+    pub bootstrap: Option<Bootstrap>,
     /// Host name or address that reaches --listen of any running server; tokens carry it as a last resort
     #[arg(long, env = "FRAMELOG_BOOTSTRAP_ADDRESS", value_name = "HOST:PORT")]
     pub bootstrap_address: Option<String>,
@@ -95,27 +116,45 @@ pub struct ServeOptions {
     /// File with the API keys, one per line, without comments
     #[arg(long, env = "FRAMELOG_API_KEY_FILE", value_name = "FILE")]
     pub api_key_file: Option<PathBuf>,
+    /// TOML file with API keys that have names and scopes; it makes --api-key optional
+    #[arg(long, env = "FRAMELOG_NAMED_KEYS_FILE", value_name = "FILE")]
+    pub named_keys_file: Option<PathBuf>,
+    /// PEM certificate chain, with which the HTTP API accepts only TLS
+    #[arg(long, env = "FRAMELOG_API_CERTIFICATE_FILE", value_name = "FILE")]
+    pub api_certificate_file: Option<PathBuf>,
+    /// PEM private key for --api-certificate-file
+    #[arg(long, env = "FRAMELOG_API_PRIVATE_KEY_FILE", value_name = "FILE")]
+    pub api_private_key_file: Option<PathBuf>,
     /// Four-seat 60 Hz rooms that one thread can lead; admission leaves room for a lost zone [default: by cores and memory]
     #[arg(long, env = "FRAMELOG_MAX_ROOMS_PER_THREAD", value_name = "COUNT")]
     pub max_rooms_per_thread: Option<u32>,
     // It stops a congested machine from shedding rooms into more congestion. It is off by default because remote players
-    // gain when their room leaves such a machine. Turn it on only as described. See journal/overload-cascade.md.
+    // gain when their room leaves such a machine. Turn it on only as described. See journal/scale/overload-cascade.md.
     /// The players of rooms that prefer this server run on its machine, so overload and congestion move no room away [default: false]
     #[arg(long, env = "FRAMELOG_COLOCATED_PLAYERS", value_name = "BOOL")]
     pub colocated_players: Option<bool>,
-    /// How long results and replays of ended rooms are kept, and never less than 60 [default: 3600]
+    /// How long the results and replays of rooms that end from now on are kept, and never less than 60 [default: 3600]
     #[arg(long, env = "FRAMELOG_RETENTION_S", value_name = "SECONDS")]
     pub retention_s: Option<u32>,
+    /// S3 bucket that keeps results and replays beyond --retention-s; AWS_* variables give its endpoint and credentials
+    #[arg(long, env = "FRAMELOG_ARCHIVE_URL", value_name = "s3://BUCKET/PREFIX")]
+    pub archive_url: Option<String>,
     /// How long a drain after SIGTERM may make no progress before the server reports what blocks it [default: 25]
     #[arg(long, env = "FRAMELOG_DRAIN_TIMEOUT_S", value_name = "SECONDS")]
     pub drain_timeout_s: Option<u32>,
     /// Network back end [default: socket]
     #[arg(long, env = "FRAMELOG_IO", value_name = "BACKEND")]
     pub io: Option<IoBackend>,
-    /// TCP and UDP address for browsers, which use WebSocket and WebTransport [default: no gateway]
+    /// TCP and UDP address for browsers, and for native players whose network blocks UDP [default: no gateway]
     #[arg(long, env = "FRAMELOG_GATEWAY_LISTEN", value_name = "IP:PORT")]
     pub gateway_listen: Option<SocketAddr>,
-    /// PEM certificate chain of the gateway, read again every hour; pages served over HTTPS need one
+    /// TCP port at which native players reach the gateway on the advertised IP addresses [default: that of --gateway-listen]
+    #[arg(long, env = "FRAMELOG_GATEWAY_ADVERTISE_PORT", value_name = "PORT")]
+    pub gateway_advertise_port: Option<u16>,
+    /// Distance between the ports of servers that share an IP address [default: all gateways have the same port]
+    #[arg(long, env = "FRAMELOG_GATEWAY_PORT_STRIDE", value_name = "COUNT")]
+    pub gateway_port_stride: Option<u16>,
+    /// PEM certificate chain of the gateway, read again every hour and on SIGHUP; pages served over HTTPS need one
     #[arg(long, env = "FRAMELOG_GATEWAY_CERTIFICATE_FILE", value_name = "FILE")]
     pub gateway_certificate_file: Option<PathBuf>,
     /// PEM private key for --gateway-certificate-file
@@ -141,17 +180,17 @@ pub struct ServerConfig {
     pub api_listen_address: SocketAddr,
     /// `HOST:PORT` texts. They are resolved again periodically, because a seed may not exist yet or may move.
     pub seeds: Vec<String>,
+    pub bootstrap: Bootstrap,
     pub bootstrap_address: Option<BootstrapAddress>,
     pub data_directory: PathBuf,
     /// `None` selects the default, which the server can do without.
     pub marker_directory: Option<PathBuf>,
     pub thread_count: u16,
-    /// The inputs of the key ring: each secret with a passphrase stretched, and then the passphrases as given.
-    pub cluster_secrets: Vec<Secret>,
-    pub api_keys: Vec<Secret>,
+    pub credentials: Arc<CredentialStore>,
     pub max_rooms_per_thread: Option<u32>,
     pub has_colocated_players: bool,
     pub retention: Duration,
+    pub bucket: Option<Bucket>,
     pub drain_timeout: Duration,
     pub io_backend: IoBackend,
     pub log_format: LogFormat,
@@ -163,19 +202,19 @@ impl ServeOptions {
     pub fn resolve(self) -> Result<ServerConfig> {
         let file: Self = self.config.as_deref().map(read_options_file).transpose()?.unwrap_or_default();
         let (gateway_flags, gateway_file) = (GatewayOptions::from(&self), GatewayOptions::from(&file));
-        let cluster_secrets = read_secrets(
-            "cluster-secret",
-            [(self.cluster_secret, self.cluster_secret_file), (file.cluster_secret, file.cluster_secret_file)],
-        )?;
-        let api_keys = read_secrets("api-key", [(self.api_key, self.api_key_file), (file.api_key, file.api_key_file)])?;
-        ensure!(
-            !api_keys.iter().any(|key| cluster_secrets.contains(key)),
-            "--api-key must differ from --cluster-secret, because API callers could otherwise act as servers"
-        );
-        let server_id = self.id.or(file.id).context("--id is required: a number that is unique in the cluster")?;
+        let credentials = Arc::new(CredentialStore::read(self.clone())?);
         let zone = parse_zone(self.zone.or(file.zone).as_deref().unwrap_or("default"))?;
         let data_directory = self.data_directory.or(file.data_directory).unwrap_or_else(|| "framelog-data".into());
         check_data_directory(&data_directory)?;
+        let server_id = self.id.or(file.id).unwrap_or_else(|| read_or_draw_server_id(&data_directory));
+        let open_bucket = |url: String| Bucket::new(&url, object_store::aws::AmazonS3Builder::from_env());
+        let bucket = self.archive_url.or(file.archive_url).map(open_bucket).transpose()?;
+        let retention_s = self.retention_s.or(file.retention_s).unwrap_or(3600);
+        ensure!(
+            bucket.is_none() || retention_s <= MAX_RETENTION_WITH_BUCKET_S,
+            "--retention-s must be at most {MAX_RETENTION_WITH_BUCKET_S} with --archive-url, but is {retention_s}: it \
+             concerns only the servers' disks, and the bucket's lifecycle rule decides how long results are kept"
+        );
         let thread_count = self.threads.or(file.threads).unwrap_or(1);
         ensure!(
             (1..=MAX_THREAD_COUNT).contains(&thread_count),
@@ -219,12 +258,9 @@ impl ServeOptions {
             .map(|text| text.parse().with_context(|| format!("cannot use --bootstrap-address {text:?}")));
         let max_rooms_per_thread = self.max_rooms_per_thread.or(file.max_rooms_per_thread);
         ensure!(max_rooms_per_thread != Some(0), "--max-rooms-per-thread must be at least 1");
-        let mut key_material = Vec::from_iter(cluster_secrets.iter().map(Secret::stretch_passphrase));
-        let key_texts = Vec::from_iter(key_material.iter().map(Secret::get_text));
+        let current_credentials = credentials.get_current();
+        let key_texts = Vec::from_iter(current_credentials.cluster_secrets.iter().map(Secret::get_text));
         let stateless_reset_key = StatelessResetKey::derive(&key_texts, ServerId(server_id));
-        // Releases up to 0.2 did not stretch, and their tokens and receipts stay valid.
-        let unstretched = Vec::from_iter(cluster_secrets.into_iter().filter(|secret| !key_material.contains(secret)));
-        key_material.extend(unstretched);
         Ok(ServerConfig {
             server_id: ServerId(server_id),
             zone,
@@ -237,15 +273,16 @@ impl ServeOptions {
                 .or(file.api_listen)
                 .unwrap_or((Ipv4Addr::LOCALHOST, DEFAULT_API_PORT).into()),
             seeds,
+            bootstrap: self.bootstrap.or(file.bootstrap).unwrap_or_default(),
             bootstrap_address: bootstrap_address.transpose()?,
             data_directory,
             marker_directory: self.marker_directory.or(file.marker_directory),
             thread_count,
-            cluster_secrets: key_material,
-            api_keys,
+            credentials,
             max_rooms_per_thread,
             has_colocated_players: self.colocated_players.or(file.colocated_players).unwrap_or(false),
-            retention: Duration::from_secs(self.retention_s.or(file.retention_s).unwrap_or(3600).into()),
+            retention: Duration::from_secs(retention_s.into()),
+            bucket,
             drain_timeout: Duration::from_secs(self.drain_timeout_s.or(file.drain_timeout_s).unwrap_or(25).into()),
             io_backend: self.io.or(file.io).unwrap_or_default(),
             log_format: self.log_format.or(file.log_format).unwrap_or_default(),

@@ -3,6 +3,7 @@
 //! ```text
 //! identity.toml                  the server that owns the directory
 //! wal/SEQUENCE.wal               the WAL of all threads
+//! registry/SEQUENCE.wal          the cluster id, the member table and, on a voter, the registry
 //! history/THREAD/                the older entries of large rooms
 //! wal/quarantine/N/              a damaged WAL, until peers have repaired its rooms
 //! replays/THREAD/                the archive of ended rooms, and the member file
@@ -20,6 +21,8 @@ use framelog_fs::{DiskSpace, FileSystem, create_directories, get_parent_director
 use framelog_node::Node;
 use framelog_protocol::{BootId, ServerId};
 use framelog_wal::Quarantine;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use serde::{Deserialize, Serialize};
 
 /// Version 1 has no history files, checkpoints in the WAL or archive packs, and a WAL in each `wal/THREAD/`.
@@ -29,6 +32,16 @@ const LAYOUT_VERSION: u32 = 2;
 struct Identity {
     layout_version: u32,
     server_id: u32,
+}
+
+/// Ids that operators choose are usually lower, and every language has these as integers.
+const DRAWN_SERVER_IDS: std::ops::Range<u32> = 1_000_000_000..2_000_000_000;
+
+/// Returns the id that owns the directory at `path`, or a new one. [`DataDirectory::open`] stores it, and reports any error.
+pub(crate) fn read_or_draw_server_id(path: &Path) -> u32 {
+    let identity = std::fs::read(path.join("identity.toml")).ok().and_then(|bytes| toml::from_slice(&bytes).ok());
+    identity
+        .map_or_else(|| StdRng::from_os_rng().random_range(DRAWN_SERVER_IDS), |identity: Identity| identity.server_id)
 }
 
 /// A data directory that this process has locked. The lock ends with the value or the process.
@@ -102,6 +115,15 @@ impl DataDirectory {
 
     pub fn get_wal_path(&self) -> PathBuf {
         self.path.join("wal")
+    }
+
+    pub fn get_registry_path(&self) -> PathBuf {
+        self.path.join("registry")
+    }
+
+    /// Returns whether an earlier run has left replays or a member file.
+    pub fn has_archive_files(&self) -> bool {
+        self.get_replay_path(0).read_dir().is_ok_and(|mut entries| entries.next().is_some())
     }
 
     pub fn list_quarantines(&self) -> Result<Vec<Quarantine>> {

@@ -27,7 +27,7 @@ pub(crate) async fn monitor_disk(context: &Arc<ServerContext>, threads: &[Thread
                 true => tracing::warn!(
                     available_bytes,
                     can_take_rooms,
-                    "the disk of --data-directory is almost full: free space or inodes, enlarge it or lower --retention-s"
+                    "the disk of --data-directory is almost full: free space or inodes, enlarge it or run `framelog results expire`"
                 ),
                 false => tracing::info!(available_bytes, "the disk of --data-directory has enough space again"),
             }

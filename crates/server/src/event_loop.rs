@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail};
-use framelog_cluster::ApiResponse;
+use framelog_cluster::{ApiResponse, RegistryEvent};
 use framelog_file_queue::FileJob;
 use framelog_net::{DatagramSocket, Notifier, set_timer_slack};
 use framelog_node::{DrainError, Driver, Exit, Io, NextTurn, Node};
@@ -16,6 +16,7 @@ use tokio::sync::{mpsc, oneshot};
 
 use crate::IoFactory;
 use crate::metrics::{LoopMetrics, ThreadSnapshot};
+use crate::registry_thread::RegistryHandle;
 use crate::thread_handle::Command;
 use crate::wal_writer::WalHandle;
 
@@ -41,6 +42,7 @@ pub(crate) struct LoopIo {
     pub client_socket: Box<dyn DatagramSocket>,
     pub peer_socket: Box<dyn DatagramSocket>,
     pub wal: WalHandle,
+    pub registry: RegistryHandle,
     pub file_jobs: std::sync::mpsc::Sender<FileJob>,
     pub commands: mpsc::Receiver<Command>,
     pub notifier: Arc<Notifier>,
@@ -56,12 +58,16 @@ pub(crate) fn run_event_loop(mut node: Node, io: LoopIo, record_drain: impl FnMu
         pending_requests: HashMap::new(),
         next_request_id: 0,
         drain_failure: None,
+        drain_requests: None,
         record_drain,
     };
     loop {
         match driver.run_turn(&mut node, &mut event_loop)? {
             NextTurn::Now => {}
             NextTurn::At(time_us) => std::thread::sleep(event_loop.get_duration_until(time_us)),
+            NextTurn::OnSync { deadline_us } => {
+                event_loop.io.wal.wait_for_sync(event_loop.get_duration_until(deadline_us))
+            }
             NextTurn::OnEvent { deadline_us } => event_loop.wait_for_event(deadline_us)?,
             NextTurn::Never(Exit::Failed(failure)) => bail!(failure),
             NextTurn::Never(Exit::Left(result)) => {
@@ -79,6 +85,7 @@ struct EventLoop<RecordDrain> {
     next_request_id: u64,
     /// Present during a drain.
     drain_failure: Option<oneshot::Sender<Option<DrainError>>>,
+    drain_requests: Option<mpsc::UnboundedSender<bool>>,
     record_drain: RecordDrain,
 }
 
@@ -101,12 +108,13 @@ impl<RecordDrain> EventLoop<RecordDrain> {
         Ok(())
     }
 
-    fn take_snapshot(&self, node: &Node, driver: &Driver) -> ThreadSnapshot {
+    fn take_snapshot(&self, node: &mut Node, driver: &Driver) -> ThreadSnapshot {
         ThreadSnapshot {
             readiness: node.check_readiness(),
             is_overloaded: driver.is_overloaded(),
             drain_blocker: driver.find_drain_failure(node),
             node: node.get_metrics(),
+            registry: node.get_cluster().get_registry_status().cloned(),
             event_loop: self.metrics.clone(),
             wal: self.io.wal.get_metrics().clone(),
         }
@@ -119,6 +127,8 @@ impl<RecordDrain: FnMut(&Node)> Io for EventLoop<RecordDrain> {
     }
 
     fn receive_peer_datagrams(&mut self, mut handle_datagram: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<bool> {
+        // The peer socket polls no queue if another thread of this server was the first to send to it.
+        self.io.client_socket.poll_receive_queue();
         receive_batch(&mut *self.io.peer_socket, &mut |source, datagram| {
             self.metrics.peer.record_received(datagram.len());
             handle_datagram(source, datagram);
@@ -132,6 +142,10 @@ impl<RecordDrain: FnMut(&Node)> Io for EventLoop<RecordDrain> {
         })
     }
 
+    fn limit_client_queue(&mut self, datagram_count: Option<usize>) {
+        self.io.client_socket.limit_receive_queue(datagram_count);
+    }
+
     fn handle_command(&mut self, now_us: u64, node: &mut Node, driver: &mut Driver) -> bool {
         let Ok(command) = self.io.commands.try_recv() else { return false };
         match command {
@@ -141,9 +155,9 @@ impl<RecordDrain: FnMut(&Node)> Io for EventLoop<RecordDrain> {
                 node.handle_api_request(now_us, self.next_request_id, request);
             }
             Command::TakeSnapshot(response) => _ = response.send(self.take_snapshot(node, driver)),
-            Command::SetSeedAddresses(seeds) => {
-                node.get_cluster().set_seed_addresses(seeds.addresses, &seeds.unresolved_names)
-            }
+            Command::SetSeeds(seeds) => node.get_cluster().set_seeds(seeds),
+            Command::ForwardDrainRequests(sender) => self.drain_requests = Some(sender),
+            Command::CallNode(call) => call(node),
             Command::SetDiskSpace(space) => node.set_disk_space(space),
             Command::ReleaseUnknownHistoryFiles => node.release_unknown_history_files(),
             Command::Drain { timeout, failure } => {
@@ -157,6 +171,14 @@ impl<RecordDrain: FnMut(&Node)> Io for EventLoop<RecordDrain> {
 
     fn exchange_wal_progress(&mut self, now_us: u64, node: &mut Node) {
         self.io.wal.exchange_progress(now_us, node);
+    }
+
+    fn poll_registry_event(&mut self) -> Option<RegistryEvent> {
+        self.io.registry.poll_event()
+    }
+
+    fn send_registry_commands(&mut self, node: &mut Node) {
+        self.io.registry.send_commands(node);
     }
 
     fn send_peer_datagrams(&mut self, datagrams: &mut DatagramQueue) {
@@ -184,6 +206,12 @@ impl<RecordDrain: FnMut(&Node)> Io for EventLoop<RecordDrain> {
                 // The caller may have disconnected.
                 _ = sender.send(response);
             }
+        }
+        if let Some(sender) = &self.drain_requests
+            && let Some(is_draining) = node.get_cluster().take_drain_request()
+        {
+            // This fails only if the server is stopping.
+            _ = sender.send(is_draining);
         }
     }
 

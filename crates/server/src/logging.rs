@@ -1,12 +1,18 @@
 //! The log on standard error. That may be a pipe whose reader has stalled or ended, so one thread does all writing,
 //! and no other thread waits for it.
 
+mod repeated_events;
+
 use std::io::{self, IsTerminal, Write};
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::mpsc::{Sender, SyncSender, channel, sync_channel};
 use std::time::Duration;
 
+use tracing_subscriber::layer::SubscriberExt;
+use tracing_subscriber::util::SubscriberInitExt;
+
+use self::repeated_events::{RepeatedEvents, SUMMARY_INTERVAL};
 use crate::{LogFormat, trim_option_value};
 
 const MAX_QUEUED_LINE_COUNT: usize = 8192;
@@ -57,14 +63,23 @@ pub(crate) fn initialize_logging(format: LogFormat) {
     let level =
         trim_option_value(&std::env::var("RUST_LOG").unwrap_or_default()).parse().unwrap_or(tracing::Level::INFO);
     let builder = tracing_subscriber::fmt().with_max_level(level).with_writer(|| QueueWriter).with_target(false);
+    let events = RepeatedEvents::default();
     let result = match format {
-        LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).try_init(),
-        LogFormat::Json => builder.json().flatten_event(true).with_span_list(false).try_init(),
+        LogFormat::Text => builder.with_ansi(io::stderr().is_terminal()).finish().with(events.clone()).try_init(),
+        LogFormat::Json => {
+            builder.json().flatten_event(true).with_span_list(false).finish().with(events.clone()).try_init()
+        }
     };
     // An error means that the embedding program has installed its own subscriber.
     if result.is_ok() {
         // The writer must not inherit the CPU affinity of an event loop.
         LazyLock::force(&QUEUE);
+        _ = std::thread::Builder::new().name("log-summaries".into()).spawn(move || {
+            loop {
+                std::thread::sleep(SUMMARY_INTERVAL);
+                events.log_summaries();
+            }
+        });
         std::panic::set_hook(Box::new(|panic| {
             tracing::error!(backtrace = %std::backtrace::Backtrace::capture(), "{panic}");
         }));

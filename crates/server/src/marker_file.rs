@@ -75,6 +75,11 @@ impl MarkerDirectory {
                 self.current_path.get_or_init(|| marker_file.path.clone());
                 Ok((Some(marker_file), proofs))
             }
+            // Without its marker, the next start would take this disk for a log.
+            Err(error) if proofs.iter().any(|proof| proof.is_outdated) => {
+                Err(error
+                    .context(format!("the disk is outdated, and no marker can be stored in {}", self.path.display())))
+            }
             Err(error) => {
                 replaced_path.as_deref().map_or(Ok(()), remove_marker)?;
                 warn_of_missing_marker(&error.context(format!("cannot store a marker in {}", self.path.display())));

@@ -1,4 +1,7 @@
-//! Counters of the server's threads, and their Prometheus encoding. docs/operations.md explains how to use them.
+//! Counters of the server's threads, and their Prometheus encoding. docs/operate/monitoring.md explains how to use
+//! them.
+
+mod player_quality;
 
 use std::fmt;
 use std::sync::Arc;
@@ -7,6 +10,7 @@ use std::time::Duration;
 
 use framelog_cluster::ClientAddressState;
 use framelog_fs::DiskSpace;
+use framelog_metadata::Status;
 use framelog_net::DatagramSocket;
 use framelog_node::{DrainError, NodeMetrics, ReadinessError};
 use framelog_protocol::DatagramQueue;
@@ -18,6 +22,9 @@ use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::{ConstGauge, Gauge};
 use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
+
+use self::player_quality::QUALITY_HISTOGRAMS;
+use crate::credentials::CredentialStore;
 
 /// Returns a histogram with buckets from 0.25 ms to 1 s.
 fn create_duration_histogram() -> Histogram {
@@ -122,6 +129,9 @@ pub(crate) struct DiskMetrics {
     pub has_marker: Gauge,
     pub verified_restarts: Gauge,
     pub is_outdated: Gauge,
+    pub export_failures: Gauge,
+    /// Present on the one server that measures it.
+    pub capacity: tokio::sync::watch::Sender<Option<crate::api::CapacityResponse>>,
 }
 
 impl DiskMetrics {
@@ -139,6 +149,8 @@ pub(crate) struct ThreadSnapshot {
     pub is_overloaded: bool,
     pub drain_blocker: Option<DrainError>,
     pub node: NodeMetrics,
+    /// `None` until the registry has started.
+    pub registry: Option<Status>,
     pub event_loop: LoopMetrics,
     pub wal: WalMetrics,
 }
@@ -159,6 +171,7 @@ const GAUGES: &[MetricDefinition] = &[
     ("live_replicas", "Replicas of live rooms, the led ones included", |thread| thread.node.live_replica_count as u64),
     ("leaderless_rooms", "Replicas of live rooms that know no leader", |thread| thread.node.leaderless_room_count as u64),
     ("paused_rooms", "Replicas of live rooms that know no leader or cannot commit", |thread| thread.node.paused_room_count as u64),
+    ("unreachable_rooms", "Live rooms that no reachable server holds; one thread counts each", |thread| thread.node.cluster.unreachable_room_count as u64),
     ("under_replicated_replays", "Replay files that lack a copy on one of two other running servers", |thread| thread.node.cluster.under_replicated_replay_count as u64),
     ("under_replicated_rooms", "Rooms with fewer than three copies that count, and that are led here, or have ended and owe frames to a client", |thread| thread.node.under_replicated_room_count as u64),
     ("ended_rooms", "Ended rooms still in memory", |thread| thread.node.ended_room_count as u64),
@@ -172,6 +185,7 @@ const GAUGES: &[MetricDefinition] = &[
     ("copysets", "Replica sets that include this thread", |thread| thread.node.cluster.copyset_count as u64),
     ("directory_records", "Rooms that this thread can locate for others", |thread| thread.node.cluster.directory_record_count as u64),
     ("archived_rooms", "Replays kept by this thread", |thread| thread.node.cluster.archived_room_count as u64),
+    ("unexported_replays", "Replays that this thread has not yet seen in the object store", |thread| thread.node.cluster.unexported_replay_count as u64),
     ("wal_segments", "WAL files on disk", |thread| thread.wal.segment_count.load(Relaxed)),
 ];
 
@@ -189,11 +203,12 @@ const COUNTERS: &[MetricDefinition] = &[
     ("abandoned_replacements", "Replacements whose new replica failed or made no progress", |thread| thread.node.counters.abandoned_replacement_total),
     ("leadership_transfers", "Leadership transfers that this thread started", |thread| thread.node.counters.leadership_transfer_total),
     ("deferred_deliveries", "Times that a room's frames waited because the send queue was full", |thread| thread.node.counters.deferred_delivery_total),
+    ("grouped_frames", "Frames that were closed and sent in groups because the CPU or the link was overloaded", |thread| thread.node.room_counters.grouped_frame_total),
     ("history_flushed_bytes", "Entries moved from memory to history files", |thread| thread.node.history_counters.flushed_byte_total),
     ("history_loaded_bytes", "Entries read from history files for clients and followers", |thread| thread.node.history_counters.loaded_byte_total),
     ("history_fetched_bytes", "Older entries received from other servers", |thread| thread.node.history_counters.fetched_byte_total),
     ("history_errors", "Failed writes and damaged reads of history files", |thread| thread.node.history_counters.error_total),
-    ("lost_rooms", "Matches that were lost with their disks; one thread counts each", |thread| thread.node.cluster.lost_room_total),
+    ("lost_rooms", "Rooms that the result feed reports as lost with their disks; one thread counts each", |thread| thread.node.cluster.lost_room_total),
     ("abandoned_replicas", "Replicas given up after a long time without a leader", |thread| thread.node.counters.abandoned_replica_total),
     ("wal_written_bytes", "Bytes of WAL batches made durable", |thread| thread.wal.written_bytes.get()),
     ("client_received_datagrams", "Datagrams from clients", |thread| thread.event_loop.client.received_datagrams),
@@ -240,11 +255,36 @@ impl Collector for ThreadCollector {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         self.encode_definitions(&mut encoder, MetricType::Gauge, GAUGES, |value| ConstGauge::new(value as i64))?;
         self.encode_definitions(&mut encoder, MetricType::Counter, COUNTERS, ConstCounter::new)?;
+        self.encode_definitions(&mut encoder, MetricType::Histogram, QUALITY_HISTOGRAMS, |histogram| histogram)?;
         self.encode_definitions(&mut encoder, MetricType::Histogram, HISTOGRAMS, |histogram| histogram)
     }
 }
 
-pub(crate) fn encode_metrics(snapshots: Vec<Option<ThreadSnapshot>>, http: &HttpMetrics, disk: &DiskMetrics) -> String {
+/// Adds the metrics of the server's part in the metadata group.
+fn register_group_metrics(registry: &mut Registry, status: &Status) {
+    let size = status.registry_size.unwrap_or_default();
+    #[rustfmt::skip]
+    let gauges = [
+        ("joined", "1 once the server has a cluster id", status.cluster_id.is_some().into()),
+        ("has_leader", "1 while the registry's leader answers this server", status.leader_id.is_some().into()),
+        ("leader_id", "The id of that leader, or 0 without one", status.leader_id.map_or(0, |id| id.0 as usize)),
+        ("voters", "The registry's voters, as far as this server knows", status.voter_ids.len()),
+        ("epoch", "1 after the founding, and higher after each recovery of the registry", status.epoch_number as usize),
+        ("has_log", "1 while this server has a copy of the registry", status.registry_size.is_some().into()),
+        ("live_rooms", "Live rooms in that copy", size.live_room_count),
+        ("results", "Ended rooms in that copy", size.ended_room_count),
+        ("keys", "Idempotency keys in that copy", size.key_count),
+    ];
+    gauges.into_iter().for_each(|(name, help, value)| registry.register(name, help, ConstGauge::new(value as i64)));
+    registry.register("panics", "Panics that have cost this server its copy", ConstCounter::new(status.panic_count));
+}
+
+pub(crate) fn encode_metrics(
+    snapshots: Vec<Option<ThreadSnapshot>>,
+    http: &HttpMetrics,
+    disk: &DiskMetrics,
+    credentials: &CredentialStore,
+) -> String {
     let mut registry = Registry::with_prefix("framelog");
     registry.register("api_responses", "Responses under /v1 by HTTP status", http.responses.clone());
     registry.register("disk_available_bytes", "Free space for the data directory", disk.available_bytes.clone());
@@ -261,10 +301,29 @@ pub(crate) fn encode_metrics(snapshots: Vec<Option<ThreadSnapshot>>, http: &Http
         "1 if the start before those found synced writes missing",
         disk.is_outdated.clone(),
     );
+    registry.register(
+        "export_failures",
+        "Consecutive passes in which an upload to the object store failed",
+        disk.export_failures.clone(),
+    );
+    if let Some(capacity) = &*disk.capacity.borrow() {
+        #[rustfmt::skip]
+        let gauges = [
+            ("admissible_rooms", "Further four-seat 60 Hz rooms that the cluster admits; one server exports it", capacity.admissible_rooms),
+            ("removable_servers", "Servers that the cluster can do without; one server exports it", capacity.removable_servers as u64),
+        ];
+        gauges.into_iter().for_each(|(name, help, value)| registry.register(name, help, ConstGauge::new(value as i64)));
+    }
     let expiry = ConstGauge::new(framelog_gateway::get_certificate_expiry_unix_s());
     registry.register("gateway_certificate_expiry_seconds", "Unix time; 0 without a certificate file", expiry);
+    let expiry_unix_s = credentials.get_current().api_certificate.as_ref().map_or(0, |loaded| loaded.expiry_unix_s);
+    registry.register("api_certificate_expiry_seconds", "Unix time; 0 without TLS", ConstGauge::new(expiry_unix_s));
+    let has_failed = ConstGauge::new(i64::from(credentials.has_failed()));
+    registry.register("reload_failed", "1 if the latest SIGHUP has left the old credentials in use", has_failed);
     let dropped_line_count = ConstCounter::new(crate::logging::get_dropped_line_count());
     registry.register("dropped_log_lines", "Log lines that standard error did not take", dropped_line_count);
+    let status = snapshots.iter().flatten().find_map(|snapshot| snapshot.registry.clone());
+    register_group_metrics(registry.sub_registry_with_prefix("registry"), &status.unwrap_or_default());
     registry.register_collector(Box::new(ThreadCollector(snapshots)));
     let mut output = String::new();
     text::encode(&mut output, &registry).expect("writing to a String cannot fail");

@@ -1,4 +1,4 @@
-//! Kernel settings that keep an event loop from stalling. See journal/latency-tail.md.
+//! Kernel settings that keep an event loop from stalling. See journal/performance/latency-tail.md.
 
 use rustix::thread::{CpuSet, disable_transparent_huge_pages, sched_getaffinity, sched_setaffinity};
 

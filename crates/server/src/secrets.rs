@@ -1,7 +1,7 @@
 //! Cluster secrets and API keys, from an option or a file.
 //!
 //! Every value grants access, so text that was not meant as one must not be accepted. It is refused and not skipped:
-//! skipping a line that is a secret would change which one seals. See journal/what-counts-as-a-secret.md.
+//! skipping a line that is a secret would change which one seals. See journal/operations/what-counts-as-a-secret.md.
 
 use std::fmt;
 use std::path::{Path, PathBuf};
@@ -17,9 +17,14 @@ use crate::option_text::read_text_file;
 
 /// 128 bits in hexadecimal. A shorter value is stretched, and is too short to be recognized as unpadded Base64.
 const MIN_RANDOM_TEXT_BYTES: usize = 32;
-/// The cost of one guess. A change of these or of the salt invalidates tokens.
-const STRETCH_MEMORY_KIB: u32 = 19 << 10;
-const STRETCH_PASS_COUNT: u32 = 2;
+/// Refuses about one in 17,000 random values of 32 characters, and accepts about one in 600 titles in camel case.
+const MAX_TEXT_SCORE_BITS: f32 = 4.0;
+/// Few titles end in valid padding, so this can refuse fewer random values.
+const MAX_PADDED_TEXT_SCORE_BITS: f32 = 15.0;
+/// The cost of one guess: the smallest memory among OWASP's equivalent settings, because hundreds of servers may start
+/// on one machine. A change of these or of the salt invalidates tokens.
+const STRETCH_MEMORY_KIB: u32 = 7 << 10;
+const STRETCH_PASS_COUNT: u32 = 5;
 /// Servers need the key before they can agree on anything, so the salt is constant.
 const STRETCH_SALT: &[u8] = b"framelog 1 passphrase";
 
@@ -129,15 +134,35 @@ fn is_generated(value: &str) -> bool {
     let digits = value.trim_end_matches('=').as_bytes();
     let has_alphabet =
         |symbols: &[u8]| digits.iter().all(|byte| byte.is_ascii_alphanumeric() || symbols.contains(byte));
-    // Titles and paths can have the alphabet of Base64 too. They rarely change between upper case, lower case and
-    // digits, and random text does so at 58% of its characters.
-    let get_class = |byte: u8| (byte.is_ascii_uppercase(), byte.is_ascii_lowercase());
-    let is_change =
-        |pair: &&[u8]| pair.iter().all(u8::is_ascii_alphanumeric) && get_class(pair[0]) != get_class(pair[1]);
-    let change_count = digits.windows(2).filter(is_change).count();
     let is_padded = digits.len() < value.len() && value.len().is_multiple_of(4);
+    let max_score_bits = if is_padded { MAX_PADDED_TEXT_SCORE_BITS } else { MAX_TEXT_SCORE_BITS };
     (has_alphabet(b"+/") || has_alphabet(b"-_"))
-        && (is_padded && change_count > 0 || digits.len() >= MIN_RANDOM_TEXT_BYTES && change_count >= digits.len() / 4)
+        && (is_padded || digits.len() >= MIN_RANDOM_TEXT_BYTES)
+        && digits.iter().any(u8::is_ascii_lowercase)
+        && calculate_text_score_bits(digits) < max_score_bits
+}
+
+/// Returns log2 of the ratio between the probabilities of `digits` as joined English words and as random Base64.
+/// Titles and paths can have the alphabet of Base64 too.
+fn calculate_text_score_bits(digits: &[u8]) -> f32 {
+    const LETTER_PER_MILLE: [u8; 26] =
+        [82, 15, 28, 43, 127, 22, 20, 61, 70, 2, 8, 40, 24, 67, 75, 19, 1, 60, 63, 91, 28, 10, 24, 2, 20, 1];
+    // A column is the next class: upper case, lower case, digit or symbol. A row is the previous class, and the last
+    // row follows two upper-case letters.
+    const CLASS_PERCENT: [[u8; 4]; 5] =
+        [[15, 75, 5, 5], [15, 70, 3, 12], [25, 5, 50, 20], [40, 50, 8, 2], [70, 15, 3, 12]];
+    let (mut row_index, mut score_bits) = (3, 0.0);
+    for &byte in digits {
+        let (class_index, per_mille) = match byte {
+            b'A'..=b'Z' => (0, f32::from(LETTER_PER_MILLE[usize::from(byte - b'A')])),
+            b'a'..=b'z' => (1, f32::from(LETTER_PER_MILLE[usize::from(byte - b'a')])),
+            b'0'..=b'9' => (2, 100.0),
+            _ => (3, 500.0),
+        };
+        score_bits += (64.0 * f32::from(CLASS_PERCENT[row_index][class_index]) / 100.0 * per_mille / 1000.0).log2();
+        row_index = if class_index == 0 && matches!(row_index, 0 | 4) { 4 } else { class_index };
+    }
+    score_bits
 }
 
 #[cfg(test)]
@@ -178,6 +203,9 @@ mod tests {
             "[production-api-keys]",
             "production-api-keys",
             "ProductionApiKeys2027",
+            "ProductionApiKeysOfTheMatchmaker",
+            "MyApiKeysForTheEuWestGameFleet2027",
+            "framelogApiKeyForProduction=",
             "Production-API-Keys-For-Matchmaker-2027",
             "PRODUCTION_API_KEYS_OF_THE_MATCHMAKER",
             "MATCHMAKER_FRAMELOG_KEY=",
@@ -244,6 +272,6 @@ mod tests {
     fn only_passphrases_are_stretched_and_their_keys_never_change() {
         let stretch_text = |text: &str| Secret(text.into()).stretch_passphrase().0;
         assert_eq!(stretch_text(KEY), KEY);
-        assert_eq!(stretch_text("correct-horse-battery-staple"), "OOpATKG6HWiCaiGLbsDc07SeNu+uVdRRsh5pZy7fySY=");
+        assert_eq!(stretch_text("correct-horse-battery-staple"), "ZKtbz4hDi9fYJfFCWo9czPNX0d6l7SWPM7fIn5myghQ=");
     }
 }

@@ -6,26 +6,19 @@ use std::io;
 use std::net::SocketAddr;
 use std::time::Duration;
 
+use framelog_metadata::Seeds;
 use futures_util::future::{join, join_all};
 use tokio::sync::watch;
 
 const RESOLUTION_INTERVAL: Duration = Duration::from_secs(5);
 
-#[derive(Clone)]
-pub(crate) struct ResolvedSeeds {
-    pub addresses: Vec<SocketAddr>,
-    /// The seeds that have no address yet.
-    pub unresolved_names: BTreeSet<String>,
-}
-
 /// Calls `announce_addresses` with the addresses of `seeds`, at once and after each change. A seed whose name does not
-/// resolve keeps its last addresses. `own_address` is used only if `seeds` is empty: the list identifies the cluster, so
-/// it must be equal on all servers with equal `seeds`.
+/// resolve keeps its last addresses. `own_address` is used only if `seeds` is empty.
 pub(crate) async fn resolve_seeds_periodically(
     seeds: &[String],
     own_address: SocketAddr,
     resolve_seed: impl AsyncFn(&str) -> io::Result<BTreeSet<SocketAddr>>,
-    mut announce_addresses: impl AsyncFnMut(ResolvedSeeds),
+    mut announce_addresses: impl AsyncFnMut(Seeds),
 ) -> Infallible {
     let (sender, mut addresses_by_seed) = watch::channel(vec![BTreeSet::new(); seeds.len()]);
     let track_seed = async |index: usize| {
@@ -47,9 +40,8 @@ pub(crate) async fn resolve_seeds_periodically(
         loop {
             let found = addresses_by_seed.borrow_and_update().clone();
             let addresses: BTreeSet<_> = found.iter().flatten().copied().chain(default_seed).collect();
-            let unresolved = seeds.iter().zip(&found).filter(|(_, addresses)| addresses.is_empty());
-            let unresolved_names = unresolved.map(|(seed, _)| seed.clone()).collect();
-            announce_addresses(ResolvedSeeds { addresses: addresses.into_iter().collect(), unresolved_names }).await;
+            let has_unresolved_name = found.iter().any(BTreeSet::is_empty);
+            announce_addresses(Seeds { addresses: addresses.into_iter().collect(), has_unresolved_name }).await;
             addresses_by_seed.changed().await.expect("the sender outlives this loop");
         }
     };
@@ -75,19 +67,12 @@ mod tests {
             }
             _ => Err(io::ErrorKind::TimedOut.into()),
         };
-        let record_announcement = async |seeds: ResolvedSeeds| {
-            announcements.push((
-                start.elapsed().as_secs(),
-                seeds.addresses,
-                Vec::from_iter(seeds.unresolved_names).join(","),
-            ))
+        let record_announcement = async |seeds: Seeds| {
+            announcements.push((start.elapsed().as_secs(), seeds.addresses, seeds.has_unresolved_name))
         };
         let seeds = ["silent", "slow", "literal"].map(String::from);
         let resolution = resolve_seeds_periodically(&seeds, own, resolve_seed, record_announcement);
         timeout(Duration::from_secs(30), resolution).await.unwrap_err();
-        assert_eq!(
-            announcements,
-            [(0, vec![literal], "silent,slow".into()), (2, vec![literal, named], "silent".into())]
-        );
+        assert_eq!(announcements, [(0, vec![literal], true), (2, vec![literal, named], true)]);
     }
 }

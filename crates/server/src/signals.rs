@@ -1,19 +1,27 @@
-//! The signals that drain or stop a server. See journal/signals.md.
+//! The signals that drain or stop a server, or reload its credentials. See journal/operations/signals.md.
 
 use std::io;
+use std::sync::Arc;
 
 use signal_hook::consts::{SIGHUP, SIGINT, SIGQUIT, SIGTERM, SIGUSR1, SIGUSR2};
-use signal_hook::iterator::SignalsInfo;
 use signal_hook::iterator::exfiltrator::WithRawSiginfo;
+use signal_hook::iterator::{Signals, SignalsInfo};
 use tokio::sync::mpsc;
 
+use crate::credentials::CredentialStore;
+
 const DRAIN_SIGNALS: [i32; 3] = [SIGTERM, SIGINT, SIGQUIT];
-/// A closed terminal or a log rotation sends these, possibly to every server at once.
-const IGNORED_SIGNALS: [i32; 3] = [SIGHUP, SIGUSR1, SIGUSR2];
+/// A log rotation sends these, possibly to every server at once.
+const IGNORED_SIGNALS: [i32; 2] = [SIGUSR1, SIGUSR2];
 
 /// Returns a channel with one message for the first signal that requests a drain, and another for the second Ctrl-C.
 /// Supervisors and wrappers repeat and forward signals, so no signal of a process ends a drain.
-pub(crate) fn listen_for_stop_requests() -> io::Result<mpsc::UnboundedReceiver<()>> {
+pub(crate) fn listen_for_signals(credentials: Arc<CredentialStore>) -> io::Result<mpsc::UnboundedReceiver<()>> {
+    // It has its own thread, so that a file that hangs cannot delay a drain. `reload` logs its error.
+    let mut reload_signals = Signals::new([SIGHUP])?;
+    std::thread::Builder::new()
+        .name("reloads".into())
+        .spawn(move || reload_signals.forever().for_each(|_| _ = credentials.reload()))?;
     let mut signals = SignalsInfo::<WithRawSiginfo>::new(DRAIN_SIGNALS.iter().chain(&IGNORED_SIGNALS))?;
     let (sender, requests) = mpsc::unbounded_channel();
     std::thread::Builder::new().name("signals".into()).spawn(move || {

@@ -4,14 +4,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
-use framelog_cluster::{ApiError, ApiRequest, ApiResponse, UnavailableReason};
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse, OPERATOR_COMMAND_TIMEOUT_US, UnavailableReason};
 use framelog_fs::DiskSpace;
+use framelog_metadata::Seeds;
 use framelog_net::Notifier;
-use framelog_node::DrainError;
+use framelog_node::{DrainError, Node};
 use tokio::sync::{mpsc, oneshot};
 
 use crate::metrics::ThreadSnapshot;
-use crate::seeds::ResolvedSeeds;
 
 const COMMAND_QUEUE_CAPACITY: usize = 1024;
 /// A node answers within 4 s, so this expires only if its event loop is stuck.
@@ -21,8 +21,12 @@ const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) enum Command {
     CallApi(ApiRequest, oneshot::Sender<ApiResponse>),
     TakeSnapshot(oneshot::Sender<ThreadSnapshot>),
-    SetSeedAddresses(ResolvedSeeds),
+    SetSeeds(Seeds),
+    /// The channel gets each request of the API to drain this server (`true`), or to cancel that.
+    ForwardDrainRequests(mpsc::UnboundedSender<bool>),
     SetDiskSpace(DiskSpace),
+    /// Runs between two turns, so it must be short.
+    CallNode(Box<dyn FnOnce(&mut Node) + Send>),
     /// No quarantined WAL is left that could name a history file.
     ReleaseUnknownHistoryFiles,
     /// Hand everything over, report `failure` and end the event loop. After `timeout` without progress, snapshots say why.
@@ -70,13 +74,22 @@ impl ThreadHandle {
 
     pub async fn call_api(&self, request: ApiRequest) -> ApiResponse {
         let build_error = |reason| ApiResponse::Error(ApiError::Unavailable { reason, retry_after_s: 1 });
+        let timeout =
+            API_TIMEOUT + Duration::from_micros(u64::from(request.is_operator_command()) * OPERATOR_COMMAND_TIMEOUT_US);
         let (sender, receiver) = oneshot::channel();
         if let Err(mpsc::error::TrySendError::Full(_)) = self.commands.try_send(Command::CallApi(request, sender)) {
             return build_error(UnavailableReason::TooManyRequests);
         }
         self.notifier.notify();
-        let response = tokio::time::timeout(API_TIMEOUT, receiver).await.ok().and_then(Result::ok);
+        let response = tokio::time::timeout(timeout, receiver).await.ok().and_then(Result::ok);
         response.unwrap_or_else(|| build_error(UnavailableReason::Timeout))
+    }
+
+    /// Returns `None` if the event loop has ended. It waits for one that has not started, or is stuck.
+    pub async fn call_node<T: Send + 'static>(&self, call: impl FnOnce(&mut Node) -> T + Send + 'static) -> Option<T> {
+        let (sender, receiver) = oneshot::channel();
+        self.send_command(Command::CallNode(Box::new(|node| _ = sender.send(call(node))))).await;
+        receiver.await.ok()
     }
 
     /// Returns `None` if the event loop has ended or is stuck.

@@ -5,10 +5,12 @@ use std::sync::mpsc::{Receiver, Sender, SyncSender, channel, sync_channel};
 use std::time::Instant;
 
 use anyhow::{Context, Error, Result, bail, ensure};
+use framelog_cluster::{RegistryDriver, RegistryWal};
 use framelog_marker::{DiskProof, RestoredLog, start_boot};
 use framelog_node::{Node, count_version_3_boots};
 use framelog_protocol::NodeId;
 use framelog_wal::{Batch, DEFAULT_SEGMENT_BYTES, OpenError, SharedWal};
+use rand::{TryRngCore, rngs::OsRng};
 
 use crate::full_disk::retry_while_disk_is_full;
 use crate::marker_file::MarkerFile;
@@ -61,11 +63,57 @@ pub(crate) fn restore_node(node: &mut Node, messages: Receiver<ReplayMessage>) -
     Ok(false)
 }
 
-/// Opens the WAL, and sends the batches of each running thread to its element of `threads`.
+pub(crate) struct OpenedDisk {
+    pub wal: SharedWal,
+    pub registry: (RegistryDriver, RegistryWal),
+    pub marker_file: Option<MarkerFile>,
+}
+
+/// Opens both WALs, and sends the batches of each running thread to its element of `threads`. Returns `None` if a thread
+/// has failed, which reports its own error. The marker then stays as it is for the next start.
 pub(crate) fn replay_wal(
     context: &ServerContext,
     threads: Vec<SyncSender<ReplayMessage>>,
-) -> Result<(SharedWal, Option<MarkerFile>)> {
+) -> Result<Option<OpenedDisk>> {
+    let (directory, path) = (&context.data_directory, context.data_directory.get_registry_path());
+    let open_registry = || {
+        let result = RegistryWal::open(directory.get_file_system(), &path).map_err(convert_open_error);
+        result.with_context(|| format!("cannot open the registry's WAL in {}", path.display()))
+    };
+    let (room_result, registry_result) = std::thread::scope(|scope| {
+        let registry_thread = scope.spawn(|| retry_while_disk_is_full(open_registry));
+        (replay_room_wal(context, &threads), registry_thread.join().expect("the registry's WAL opens without a panic"))
+    });
+    let ((wal, mut logs), (registry_wal, stored)) = (room_result?, registry_result?);
+    if logs.len() < threads.len() {
+        return Ok(None);
+    }
+    logs.sort_unstable_by_key(|log| log.id.0);
+    let config = framelog_metadata::Config {
+        has_earlier_data: logs.iter().any(|log| log.last_sequence > 0) || directory.has_archive_files(),
+        ..context.cluster_config.build_registry_config(&context.build_member(0), OsRng.try_next_u64()?)
+    };
+    logs.push(stored.describe_log(config.boot_id));
+    let (marker_file, proofs) = verify_disk(context, &logs)?;
+    threads.iter().zip(&proofs).for_each(|(thread, proof)| _ = thread.send(ReplayMessage::Proof(*proof)));
+    let (now_us, thread_count) = (context.clock.get_time_us(), context.config.thread_count);
+    let driver = RegistryDriver::new(now_us, config, thread_count, stored, proofs[threads.len()]);
+    Ok(Some(OpenedDisk { wal, registry: (driver, registry_wal), marker_file }))
+}
+
+/// The chain of a transparent variant omits its `io::Error`.
+fn convert_open_error<E>(error: OpenError<E>) -> Error
+where
+    OpenError<E>: std::error::Error + Send + Sync + 'static,
+{
+    if let OpenError::Io(error) = error { Error::new(error) } else { Error::new(error) }
+}
+
+/// Returns the log that each of `threads` has restored.
+fn replay_room_wal(
+    context: &ServerContext,
+    threads: &[SyncSender<ReplayMessage>],
+) -> Result<(SharedWal, Vec<RestoredLog>)> {
     let (directory, start) = (&context.data_directory, Instant::now());
     let (mut messages, mut removed_nodes) = (vec![Vec::new(); threads.len()], BTreeMap::new());
     let mut boot_counts = BTreeMap::new();
@@ -100,8 +148,7 @@ pub(crate) fn replay_wal(
             restore_batch(batch)
         };
         SharedWal::open(directory.get_file_system(), &path, DEFAULT_SEGMENT_BYTES, restore_new_batch)
-            // The chain of a transparent variant omits its `io::Error`.
-            .map_err(|error| if let OpenError::Io(error) = error { Error::new(error) } else { Error::new(error) })
+            .map_err(convert_open_error)
             .with_context(|| format!("cannot open the WAL in {}", path.display()))
     })?;
     messages.into_iter().enumerate().for_each(|(index, batches)| send_batches(index, batches));
@@ -129,29 +176,19 @@ pub(crate) fn replay_wal(
     for (thread, restored_logs) in threads.iter().zip(std::iter::repeat_n(log_sender, threads.len())) {
         _ = thread.send(ReplayMessage::End { has_quarantine, restored_logs });
     }
-    Ok((wal, verify_disk(context, &threads, restored_logs.iter().collect())?))
+    Ok((wal, restored_logs.iter().collect()))
 }
 
-/// Compares `logs` with the host's markers, and sends each of `threads` its proof.
-fn verify_disk(
-    context: &ServerContext,
-    threads: &[SyncSender<ReplayMessage>],
-    mut logs: Vec<RestoredLog>,
-) -> Result<Option<MarkerFile>> {
-    if logs.len() < threads.len() {
-        // A thread has failed, and reports its own error. The marker stays as it is for the next start.
-        return Ok(None);
-    }
-    logs.sort_unstable_by_key(|log| log.id.0);
+/// Compares `logs` with the host's markers, and returns the proof for each.
+fn verify_disk(context: &ServerContext, logs: &[RestoredLog]) -> Result<(Option<MarkerFile>, Vec<DiskProof>)> {
     let (marker_file, proofs) = match &context.marker_directory {
-        Some(directory) => directory.start_boot(&logs)?,
-        None => (None, start_boot(&[], &logs).proofs),
+        Some(directory) => directory.start_boot(logs)?,
+        None => (None, start_boot(&[], logs).proofs),
     };
     context.disk_metrics.has_marker.set(marker_file.is_some().into());
     context.disk_metrics.verified_restarts.set(proofs[0].verified_boot_count as i64 - 1);
     context.disk_metrics.is_outdated.set(proofs[0].is_outdated.into());
-    threads.iter().zip(proofs).for_each(|(thread, proof)| _ = thread.send(ReplayMessage::Proof(proof)));
-    Ok(marker_file)
+    Ok((marker_file, proofs))
 }
 
 /// Returns whether the member file of `successor_index` lists other nodes, and not the thread `thread_index`.

@@ -2,8 +2,9 @@
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::mpsc::{Receiver, SyncSender, TryRecvError, sync_channel};
-use std::sync::{Arc, Mutex};
-use std::time::Instant;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::thread::Thread;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use framelog_fs::is_disk_full;
@@ -29,6 +30,8 @@ struct ThreadState {
     has_run: AtomicBool,
     is_notification_requested: AtomicBool,
     notifier: Arc<Notifier>,
+    /// Set by the first [`WalHandle::wait_for_sync`].
+    event_loop_thread: OnceLock<Thread>,
     metrics: WalMetrics,
 }
 
@@ -62,6 +65,7 @@ pub(crate) fn create_wal_channel(notifiers: impl Iterator<Item = Arc<Notifier>>)
             has_run: AtomicBool::default(),
             is_notification_requested: AtomicBool::default(),
             notifier,
+            event_loop_thread: OnceLock::new(),
             metrics: WalMetrics::default(),
         })
     }));
@@ -90,6 +94,18 @@ impl WalHandle {
 
     pub fn has_unreported_sync(&self) -> bool {
         self.state.synced_sequence.load(Ordering::SeqCst) != self.reported_sequence
+    }
+
+    /// Sleeps until a sync is unreported or `timeout` has passed. Every call must come from the same thread.
+    pub fn wait_for_sync(&self, timeout: Duration) {
+        self.state.event_loop_thread.get_or_init(std::thread::current);
+        let deadline = Instant::now() + timeout;
+        // A sync that completed during a turn has left a token, which ends the first attempt at once.
+        while !self.has_unreported_sync()
+            && let Some(remaining) = deadline.checked_duration_since(Instant::now())
+        {
+            std::thread::park_timeout(remaining);
+        }
     }
 
     /// Sets whether a completed batch wakes the event loop. Check [`Self::has_unreported_sync`] afterwards.
@@ -128,7 +144,7 @@ impl WalHandle {
 impl WalWriter {
     /// Returns when all handles are dropped, with the first I/O error, or once a stuck event loop has let the WAL grow by
     /// `max_stall_bytes`. A batch is reported as durable only once it is, and `marker_file` names it.
-    pub fn write_batches(self, mut wal: SharedWal, mut marker_file: Option<MarkerFile>) -> Result<()> {
+    pub fn write_batches(self, mut wal: SharedWal, marker_file: Option<&Mutex<MarkerFile>>) -> Result<()> {
         framelog_net::request_short_time_slice();
         let (mut submitters, mut is_sync_requested) = (Vec::new(), false);
         let mut stall_byte_counts = vec![0; self.threads.len()];
@@ -144,8 +160,8 @@ impl WalWriter {
                 }
             }
             is_sync_requested = self.sync_group(&mut wal).context("cannot write or synchronize the WAL")?;
-            if let Some(marker_file) = &mut marker_file {
-                marker_file.update_marker(|marker| {
+            if let Some(marker_file) = marker_file {
+                marker_file.lock().expect("no writer panics with the lock").update_marker(|marker| {
                     for index in 0..self.threads.len() as u16 {
                         let log_id = LogId(index.into());
                         marker.record_sync(log_id, wal.get_synced_sequence(index), wal.get_release_sequence(index));
@@ -158,6 +174,7 @@ impl WalWriter {
                 if thread.is_notification_requested.load(Ordering::SeqCst) {
                     thread.notifier.notify();
                 }
+                thread.event_loop_thread.get().inspect(|thread| thread.unpark());
                 thread.metrics.record_batch(byte_count, start.elapsed(), wal.get_segment_count());
             }
             wal.release_segments().context("cannot delete a WAL segment")?;
@@ -220,6 +237,22 @@ mod tests {
         let _stalled_submission = threads[1].submitted_batches.lock().unwrap();
         writer.write_batches(open_wal(), None).unwrap();
         assert!(threads.iter().map(|thread| thread.synced_sequence.load(Ordering::SeqCst)).eq([1, 0, 1]));
+    }
+
+    #[test]
+    fn only_a_completed_sync_ends_a_wait_early() {
+        let (mut handles, writer) = create_wal_channel([Arc::new(Notifier::new().unwrap())].into_iter());
+        let (short_timeout, long_timeout, start) = (Duration::from_millis(5), Duration::from_secs(60), Instant::now());
+        std::thread::current().unpark();
+        handles[0].wait_for_sync(short_timeout);
+        assert!(start.elapsed() >= short_timeout);
+        handles[0].submit_batch(0, 0, |_| Some(1));
+        std::thread::spawn(move || {
+            std::thread::sleep(short_timeout);
+            writer.write_batches(open_wal(), None)
+        });
+        handles[0].wait_for_sync(long_timeout);
+        assert!(handles[0].has_unreported_sync() && start.elapsed() < long_timeout);
     }
 
     /// Thread 1 writes one batch and never releases it. Thread 0 writes 200 kB, and releases all but its newest batch.

@@ -43,6 +43,11 @@ fn a_match_is_created_watched_ended_and_downloaded_through_different_servers() {
 
     let status = servers[0].call("GET", "/v1/status", "").json;
     check_schema(&servers[0], "Status", &status);
+    check_schema(&servers[0], "NodeLoad", &status["nodes"][0]["load"]);
+    let document = servers[0].call("GET", "/openapi.json", "").json;
+    for reference in document.to_string().split(r##""$ref":"#"##).skip(1) {
+        assert!(document.pointer(reference.split('"').next().unwrap()).is_some(), "{reference:.60} is undefined");
+    }
     assert_eq!(status["nodes"].as_array().unwrap().len(), 3);
 }
 
@@ -184,7 +189,7 @@ fn a_parameter_that_would_be_ignored_is_refused() {
     };
     let document = server.call("GET", "/openapi.json", "").json;
     for (path, methods) in document["paths"].as_object().unwrap().iter().filter(|(path, _)| path.starts_with("/v1")) {
-        let path = path.replace("{room_id}", "0000000000000001").replace("{seat}", "0");
+        let path = path.replace("{room_id}", "0000000000000001").replace("{seat}", "0").replace("{server_id}", "9");
         for method in ["GET", "POST"].into_iter().filter(|method| !methods[method.to_lowercase()].is_null()) {
             assert_refused(server.call(method, &format!("{path}?generation=5"), ""), "generation", &path);
             assert_refused(server.call(method, &path, r#"{"state": "ended"}"#), "state", &path);

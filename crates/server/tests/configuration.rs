@@ -55,7 +55,7 @@ fn a_passphrase_is_stretched_and_tokens_of_earlier_releases_still_open_their_sea
 
 #[test]
 fn the_reverse_proxy_of_the_manual_publishes_the_api_and_no_metrics() {
-    let manual = std::fs::read_to_string("../../docs/operations.md").unwrap();
+    let manual = std::fs::read_to_string("../../docs/operate/access.md").unwrap();
     let example = manual.split("```nginx").nth(1).unwrap().split("```").next().unwrap();
     let proxied_lines = example.lines().filter(|line| line.contains("proxy_pass"));
     let prefixes =

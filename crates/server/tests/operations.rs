@@ -229,7 +229,10 @@ fn flags_override_the_file_and_errors_do_not_quote_secrets() {
         resolve_options("api_key = 'hidden-hidden-hidden'\r\nlisten = '0.0.0.0:1'\r\nadvertise = '192.0.2.1:2'")
             .unwrap();
     assert_eq!((config.server_id.0, config.peer_advertised_address.to_string().as_str()), (4, "192.0.2.1:7800"));
-    assert_eq!(config.cluster_secrets.iter().map(|secret| secret.get_text()).collect::<Vec<_>>(), secrets);
+    assert_eq!(
+        config.credentials.get_current().cluster_secrets.iter().map(|secret| secret.get_text()).collect::<Vec<_>>(),
+        secrets
+    );
     assert!(!format!("{config:?}").contains("hidden"));
     for (lines, expected) in [
         ("", "--api-key, --api-key-file or FRAMELOG_API_KEY is required"),

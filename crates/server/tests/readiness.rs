@@ -50,7 +50,7 @@ fn an_empty_disk_is_not_ready_while_only_two_servers_run() {
     wait_until("the server waits for a third", || {
         server.try_call("GET", "/readyz", &[], "").is_some_and(|response| {
             assert_ne!(response.status, 200, "the next step of the deploy would leave one copy");
-            String::from_utf8(response.bytes).unwrap().contains("third running server")
+            String::from_utf8(response.bytes).unwrap().contains("voters such as server 2 are silent")
         })
     });
     servers[0].wait_for_success("/readyz");

@@ -249,3 +249,21 @@ fn a_first_start_needs_no_read_permission_for_the_parent_of_the_data_directory()
     TestServer::start_with_io(&build_options(1, directory.path())[0], Arc::new(FullDiskIo(disk)))
         .wait_for_success("/metrics");
 }
+
+#[test]
+fn a_server_without_an_id_draws_one_and_keeps_it_with_its_disk() {
+    let directory = tempfile::tempdir().unwrap();
+    let mut options = build_options(3, directory.path());
+    options.iter_mut().for_each(|options| options.id = None);
+    let mut servers = common::start_cluster(&options);
+    let get_id = |server: &TestServer| {
+        server.wait_for_success("/readyz");
+        server.call("GET", "/v1/status", "").json["server_id"].as_u64().unwrap()
+    };
+    let server_ids = Vec::from_iter(servers.iter().map(get_id));
+    assert_eq!(std::collections::BTreeSet::from_iter(&server_ids).len(), 3);
+    servers.pop();
+    assert_eq!(get_id(&TestServer::start(&options[2])), server_ids[2]);
+    options[2].data_directory = Some(directory.path().join("empty"));
+    assert!(!server_ids.contains(&options[2].clone().resolve().unwrap().server_id.0.into()));
+}

@@ -1,4 +1,5 @@
-//! One log for all threads of a server, so that one write and one sync serve them all. See journal/shared-wal.md.
+//! One log for all threads of a server, so that one write and one sync serve them all. See
+//! journal/storage/shared-wal.md.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -126,7 +126,7 @@ fn another_format_version_is_an_error_and_nothing_is_deleted() {
     assert_eq!(list_files(directory.path()).len(), 1);
 }
 
-/// An append writes the last block again. See journal/rewritten-wal-block.md.
+/// An append writes the last block again. See journal/storage/rewritten-wal-block.md.
 #[test]
 fn a_write_that_leaves_each_sector_old_or_new_loses_no_synchronized_batch() {
     const SECTOR_BYTES: usize = 512;

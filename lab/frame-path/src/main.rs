@@ -22,7 +22,7 @@ use self::stages::{BUDGETS, STAGE_COUNT, StageDurations, exclude_nested_stages};
 
 /// The server's allocator, which decides how a room lies in memory.
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: framelog_heap::Allocator = framelog_heap::Allocator;
 
 /// Measures each stage of the frame path against its budget, on nodes without I/O
 #[derive(Parser)]
@@ -52,8 +52,8 @@ struct Arguments {
 
 fn main() -> Result<()> {
     let arguments = Arguments::parse();
-    // A server does the same, and so has more TLB misses.
-    rustix::thread::disable_transparent_huge_pages(true)?;
+    framelog_heap::start_huge_page_pool()?;
+    framelog_heap::start_log_pool()?;
     if let Some(profile_path) = arguments.callgrind.as_ref().filter(|_| !arguments.is_counted_process) {
         let counts = count_stages(profile_path)?;
         let columns = [
@@ -78,6 +78,12 @@ fn main() -> Result<()> {
     let turn_count: usize = nodes.iter().map(|node| node.measured_turns.len()).sum();
     let late_input_count: u64 = nodes.iter().map(|node| node.late_input_count).sum();
     println!("{frame_count} room-frames in {turn_count} turns, with {late_input_count} late inputs");
+    let buffered_append_count: u64 = nodes.iter().map(|node| node.buffered_append_count).sum();
+    let output_hash = nodes.iter().fold(0, |hash, node| hash ^ node.output_hash);
+    println!(
+        "Followers buffered {:.1}% of the frames. The hash of all output is {output_hash:016x}",
+        buffered_append_count as f64 / (2 * frame_count) as f64 * 100.0
+    );
     print_traffic(traffic, frame_count as f64);
     print_durations(&nodes, arguments.repeats, frame_count as f64)
 }

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr};
 
-use framelog_cluster::{ApiRequest, ApiResponse, ClusterConfig};
+use framelog_cluster::{ApiRequest, ApiResponse, ClusterConfig, RegistryCommand, RegistryEvent};
 use framelog_fs::MemoryFileSystem;
 use framelog_node::{Driver, HistoryConfig, Io, NextTurn, Node, NodeConfig, Stage as RoomStage, Step};
 use framelog_protocol::{BootId, DatagramQueue, KeyRing, Member, MemberId, NodeId, ServerId, Zone};
@@ -24,6 +24,16 @@ pub fn get_node_address(node_index: usize, port: u16) -> SocketAddr {
     (Ipv4Addr::from(SERVER_NETWORK + node_index as u32), port).into()
 }
 
+pub fn build_member(node_index: usize) -> Member {
+    let node_id = NodeId { server_id: ServerId(node_index as u32), thread_index: 0 };
+    Member {
+        id: MemberId { node_id, boot_id: BootId(xxh3_64_with_seed(&[], node_index as u64)) },
+        zone: Zone::from(&format!("zone-{}", node_index % ZONE_COUNT)).expect("the zone name is short"),
+        peer_address: get_node_address(node_index, PEER_PORT),
+        client_address: get_node_address(node_index, CLIENT_PORT).into(),
+    }
+}
+
 /// Everything that has arrived at a node since its previous turn.
 #[derive(Default)]
 pub struct TurnInput {
@@ -31,6 +41,7 @@ pub struct TurnInput {
     pub peer_datagrams: DatagramQueue,
     pub client_datagrams: DatagramQueue,
     pub api_requests: Vec<(u64, ApiRequest)>,
+    pub registry_events: Vec<RegistryEvent>,
     pub synced_sequence: Option<u64>,
     pub is_disk_idle: bool,
 }
@@ -40,6 +51,7 @@ pub struct TurnOutput {
     pub peer_datagrams: DatagramQueue,
     pub client_datagrams: DatagramQueue,
     pub api_responses: Vec<(u64, ApiResponse)>,
+    pub registry_commands: Vec<RegistryCommand>,
     pub wal_sequence: Option<u64>,
     pub wal_batch: Vec<u8>,
 }
@@ -54,14 +66,8 @@ pub struct MeasuredNode {
 
 impl MeasuredNode {
     pub fn new(node_index: usize, room_capacity: u32) -> Self {
-        let node_id = NodeId { server_id: ServerId(node_index as u32), thread_index: 0 };
         let config = NodeConfig {
-            local: Member {
-                id: MemberId { node_id, boot_id: BootId(xxh3_64_with_seed(&[], node_index as u64)) },
-                zone: Zone::from(&format!("zone-{}", node_index % ZONE_COUNT)).expect("the zone name is short"),
-                peer_address: get_node_address(node_index, PEER_PORT),
-                client_address: get_node_address(node_index, CLIENT_PORT).into(),
-            },
+            local: build_member(node_index),
             key_ring: KeyRing::new(["the secret of a cluster without I/O"]).expect("the secret is long enough"),
             random_seed: [node_index as u8; 32],
             cluster: ClusterConfig {
@@ -106,6 +112,7 @@ struct MeasuredIo {
     client_socket: DatagramQueue,
     client_batch: DatagramQueue,
     api_requests: VecDeque<(u64, ApiRequest)>,
+    registry_events: VecDeque<RegistryEvent>,
     synced_sequence: Option<u64>,
     is_disk_idle: bool,
     sync_start_us: u64,
@@ -121,9 +128,12 @@ impl MeasuredIo {
         input.peer_datagrams.iter().for_each(|(source, datagram)| self.peer_socket.push(source, datagram));
         input.client_datagrams.iter().for_each(|(source, datagram)| self.client_socket.push(source, datagram));
         self.api_requests.extend(input.api_requests.iter().cloned());
-        let TurnOutput { peer_datagrams, client_datagrams, api_responses, wal_sequence, wal_batch } = &mut self.output;
+        self.registry_events.extend(input.registry_events.iter().cloned());
+        let TurnOutput { peer_datagrams, client_datagrams, api_responses, registry_commands, wal_sequence, wal_batch } =
+            &mut self.output;
         [peer_datagrams, client_datagrams].into_iter().for_each(DatagramQueue::clear);
         api_responses.clear();
+        registry_commands.clear();
         wal_batch.clear();
         *wal_sequence = None;
     }
@@ -164,6 +174,14 @@ impl Io for MeasuredIo {
 
     fn exchange_wal_progress(&mut self, now_us: u64, node: &mut Node) {
         self.synced_sequence.into_iter().for_each(|sequence| node.handle_wal_synced(now_us, sequence));
+    }
+
+    fn poll_registry_event(&mut self) -> Option<RegistryEvent> {
+        self.registry_events.pop_front()
+    }
+
+    fn send_registry_commands(&mut self, node: &mut Node) {
+        self.output.registry_commands.extend(node.take_registry_commands());
     }
 
     fn send_peer_datagrams(&mut self, datagrams: &mut DatagramQueue) {

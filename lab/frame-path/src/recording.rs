@@ -4,7 +4,9 @@ use std::collections::VecDeque;
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use framelog_cluster::ApiRequest;
+use framelog_cluster::{ApiRequest, ClusterConfig, InlineRegistry, RegistryEvent};
+use framelog_fs::MemoryFileSystem;
+use framelog_marker::HostMemory;
 use framelog_node::NextTurn;
 use framelog_population::{Population, PopulationConfig, PopulationIo, SocketId};
 use framelog_protocol::DatagramQueue;
@@ -12,7 +14,7 @@ use framelog_record::Recorder;
 use framelog_scenario::Scenario;
 use rustc_hash::FxHashMap;
 
-use crate::measured_node::{CLIENT_PORT, MeasuredNode, PEER_PORT, TurnInput, get_node_address};
+use crate::measured_node::{CLIENT_PORT, MeasuredNode, PEER_PORT, TurnInput, build_member, get_node_address};
 
 /// The resolution of virtual time.
 const STEP_US: u64 = 50;
@@ -63,6 +65,8 @@ pub struct NodeRecording {
     /// The frames that the node sequenced in the measured turns, and the inputs that it marked late in them.
     pub frame_count: u64,
     pub late_input_count: u64,
+    /// The appends that it took as a follower in those turns without a visit to their rooms.
+    pub buffered_append_count: u64,
 }
 
 pub struct Recording {
@@ -74,6 +78,10 @@ pub struct Recording {
 /// A node with its socket buffers and its disk.
 struct Server {
     node: MeasuredNode,
+    /// It has a thread of its own on a real server, so it is neither measured nor replayed.
+    registry: InlineRegistry,
+    host_memory: HostMemory,
+    registry_events: Vec<RegistryEvent>,
     turns: Vec<TurnInput>,
     /// Each with its arrival time and source.
     peer_datagrams: VecDeque<(u64, SocketAddr, Vec<u8>)>,
@@ -92,6 +100,7 @@ impl Server {
         for (_, source, datagram) in self.peer_datagrams.drain(..arrived_count) {
             input.peer_datagrams.push(source, &datagram);
         }
+        input.registry_events = std::mem::take(&mut self.registry_events);
         input.client_datagrams = std::mem::take(&mut self.client_datagrams);
         input.synced_sequence = self.pending_sync.take_if(|sync| sync.0 <= now_us).map(|(_, sequence)| sequence);
         input.is_disk_idle = self.pending_sync.is_none();
@@ -114,7 +123,12 @@ impl Network {
         let mut network = Self::default();
         for index in 0..server_count {
             network.server_indices.extend([CLIENT_PORT, PEER_PORT].map(|port| (get_node_address(index, port), index)));
+            let config = ClusterConfig::default().build_registry_config(&build_member(index), index as u64);
+            let (disk, mut host_memory) = (MemoryFileSystem::default(), HostMemory::default());
             network.servers.push(Server {
+                registry: InlineRegistry::start(0, config, 1, &disk, &mut host_memory, Vec::new()).0,
+                host_memory,
+                registry_events: Vec::new(),
                 node: MeasuredNode::new(index, room_capacity),
                 turns: Vec::new(),
                 peer_datagrams: VecDeque::new(),
@@ -145,13 +159,16 @@ impl Network {
         let input = server.take_turn_input(now_us);
         server.next_turn_us = match server.node.run_turn(&input).0 {
             NextTurn::Now => now_us + BACKLOG_TURN_INTERVAL_US,
-            NextTurn::At(time_us) => time_us,
+            NextTurn::At(deadline_us) | NextTurn::OnSync { deadline_us } => deadline_us,
             NextTurn::OnEvent { .. } => now_us + IDLE_TURN_INTERVAL_US,
             NextTurn::Never(exit) => panic!("node {index} has ended: {exit:?}"),
         };
         self.traffic.from_players.add_datagrams(&input.client_datagrams);
         server.turns.push(input);
         let output = std::mem::take(server.node.get_output_mut());
+        let commands = output.registry_commands.into_iter().map(|command| (0, command));
+        let events = server.registry.run_step(now_us, commands, Some(&mut server.host_memory));
+        server.registry_events.extend(events.into_iter().map(|(_, event)| event));
         if let Some(sequence) = output.wal_sequence {
             server.pending_sync = Some((now_us + SYNC_DURATION_US, sequence));
             self.traffic.wal.add_message(&output.wal_batch);
@@ -216,14 +233,14 @@ pub fn record_scenario(mut scenario: Scenario) -> Recording {
     let mut network = Network::new(size.servers, room_capacity);
     let warmup_end_us = BOOT_DURATION_US + scenario.get_warmup_end_us() + u64::from(SETTLE_DURATION_S) * 1_000_000;
     network.run_steps(&mut population, 0..warmup_end_us);
-    let finish_phase =
-        |server: &mut Server| (std::mem::take(&mut server.turns), server.node.node.get_metrics().room_counters);
+    let finish_phase = |server: &mut Server| (std::mem::take(&mut server.turns), server.node.node.get_metrics());
     let warmups: Vec<_> = network.servers.iter_mut().map(finish_phase).collect();
     network.traffic = Traffic::default();
     network.run_steps(&mut population, warmup_end_us..BOOT_DURATION_US + scenario.get_measurement_end_us());
     let mut nodes = Vec::new();
-    for (server, (warmup_turns, start_counters)) in network.servers.iter_mut().zip(warmups) {
-        let (measured_turns, counters) = finish_phase(server);
+    for (server, (warmup_turns, start_metrics)) in network.servers.iter_mut().zip(warmups) {
+        let (measured_turns, metrics) = finish_phase(server);
+        let (counters, start_counters) = (metrics.room_counters, start_metrics.room_counters);
         nodes.push(NodeRecording {
             node_index: nodes.len(),
             room_capacity,
@@ -232,6 +249,8 @@ pub fn record_scenario(mut scenario: Scenario) -> Recording {
             output_hash: server.node.output_hash,
             frame_count: counters.sequenced_frame_total - start_counters.sequenced_frame_total,
             late_input_count: counters.late_input_total - start_counters.late_input_total,
+            buffered_append_count: metrics.counters.buffered_append_total
+                - start_metrics.counters.buffered_append_total,
         });
     }
     Recording { nodes, traffic: network.traffic }

@@ -1,4 +1,5 @@
-//! The stages of a turn with their budgets, and the time spent in each. journal/frame-path.md derives the budgets.
+//! The stages of a turn with their budgets, and the time spent in each. journal/performance/frame-path.md derives the
+//! budgets.
 
 use std::time::{Duration, Instant};
 

@@ -4,8 +4,9 @@
 use std::net::{Ipv4Addr, SocketAddr};
 
 use framelog_client::{Request, RequestSource, Session, SessionConfig};
-use framelog_cluster::{ApiRequest, ApiResponse, ClusterConfig};
+use framelog_cluster::{ApiRequest, ApiResponse, ClusterConfig, InlineRegistry};
 use framelog_fs::MemoryFileSystem;
+use framelog_marker::HostMemory;
 use framelog_node::{HistoryConfig, Node, NodeConfig};
 use framelog_protocol::{
     BootId, DatagramQueue, DecodeError, KeyRing, Member, MemberId, NodeId, RoomId, RoomSettings, ServerId, Slot, Token,
@@ -115,6 +116,9 @@ pub struct TestCluster {
     drivers: [InstantDriver; NODE_COUNT],
     /// The files of each node besides its WAL. A restart empties them.
     file_systems: [MemoryFileSystem; NODE_COUNT],
+    /// Each start is a reboot, with a new memory.
+    registries: [Option<(InlineRegistry, HostMemory)>; NODE_COUNT],
+    registry_disks: [MemoryFileSystem; NODE_COUNT],
     /// The WAL batches of each node.
     pub disks: [Vec<Vec<u8>>; NODE_COUNT],
     pub room_id: RoomId,
@@ -137,6 +141,8 @@ impl TestCluster {
             nodes: Default::default(),
             drivers: Default::default(),
             disks: Default::default(),
+            registries: Default::default(),
+            registry_disks: Default::default(),
             file_systems: Default::default(),
             room_id: RoomId(0),
             tokens: Vec::new(),
@@ -168,6 +174,11 @@ impl TestCluster {
         };
         let seed_addresses = (0..NODE_COUNT).map(|index| get_node_address(index, PEER_PORT)).collect();
         let cluster = ClusterConfig { seed_addresses, ..ClusterConfig::default() };
+        let (config, mut memory) =
+            (cluster.build_registry_config(&local, self.boot_count.into()), HostMemory::default());
+        let (registry, _) =
+            InlineRegistry::start(self.now_us, config, 1, &self.registry_disks[index], &mut memory, Vec::new());
+        self.registries[index] = Some((registry, memory));
         let config = NodeConfig {
             local,
             history: HistoryConfig::new("/history"),
@@ -197,6 +208,7 @@ impl TestCluster {
     /// Returns the tokens of a new room.
     pub fn create_room(&mut self) -> Vec<Token> {
         match self.call_api(ApiRequest::CreateRoom {
+            players: Vec::new(),
             metadata: String::new(),
             settings: SETTINGS,
             seat_groups: Vec::new(),
@@ -286,6 +298,9 @@ impl TestCluster {
             let Some(node) = node else { continue };
             let conditions = StepConditions { file_system: Some(&self.file_systems[index]), ..Default::default() };
             let mut output = self.drivers[index].run_step(now_us, node, conditions);
+            let (registry, memory) = self.registries[index].as_mut().expect("the node has started");
+            let events = registry.run_step(now_us, output.registry_commands, Some(memory));
+            self.drivers[index].registry_events.extend(events);
             self.disks[index].extend(output.wal_batches.into_iter().map(|(_, batch)| batch));
             drain_queue(&mut output.peer_datagrams, get_node_address(index, PEER_PORT), &mut self.in_flight);
             drain_queue(&mut output.client_datagrams, get_node_address(index, CLIENT_PORT), &mut self.in_flight);

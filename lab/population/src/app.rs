@@ -1,12 +1,12 @@
 //! One run of the game on a client: a session, the arena and a source of random inputs.
 
+use std::net::SocketAddr;
 use std::ops::Range;
 
-use framelog_arena::{Arena, ArenaGame};
+use framelog_arena::Arena;
 use framelog_client::{
-    Checkpoint, DatagramQueue, Event, Feature, Refusal, SeatInput, Session, SessionConfig, SessionError,
+    Checkpoint, DatagramQueue, Event, Feature, Refusal, SeatInput, Session, SessionConfig, SessionError, SessionState,
 };
-use framelog_protocol::prefetch;
 use framelog_record::{ClientEvent, RefusalReason};
 use framelog_scenario::{IP_UDP_HEADER_BYTES, InputModel, RandomStream};
 use rand::RngCore;
@@ -14,6 +14,7 @@ use rand::RngCore;
 use crate::Progress;
 use crate::analog_stick::AnalogStick;
 use crate::backend::CommandSource;
+use crate::game::Game;
 use crate::network::Datagram;
 use crate::observer::{ClientLog, SessionObserver, convert_inputs};
 use crate::presses::{PressChecker, PressCounts, has_press_bit, set_press_bit};
@@ -51,6 +52,7 @@ pub(crate) struct AppConfig {
     pub session_config: SessionConfig,
     /// Makes the input delay automatic, from 0 up to that of `session_config`.
     pub rollback_budget_frames: Option<u32>,
+    pub is_light: bool,
     pub has_presses: bool,
     pub min_snapshot_bytes: usize,
     pub commands_per_s: f64,
@@ -63,7 +65,7 @@ pub(crate) struct AppConfig {
 #[derive(Debug)]
 pub(crate) struct App {
     session: Session,
-    game: ArenaGame,
+    game: Game,
     /// The frames whose saved states the next tick may use.
     saved_frames: Range<u32>,
     seat: Option<usize>,
@@ -75,6 +77,8 @@ pub(crate) struct App {
     commands: Option<Box<CommandSource>>,
     confirmed_state: Option<Box<Arena>>,
     knockout_count: u32,
+    /// The session's state and leader when its events were last polled.
+    polled_status: Option<(SessionState, Option<SocketAddr>)>,
     pub outcome: Option<Outcome>,
 }
 
@@ -102,6 +106,9 @@ impl App {
             result.expect("the scenario limits the rollback budget and the input delay");
         }
         session.enable_snapshots();
+        if config.is_light {
+            session.skip_predictions();
+        }
         let settings = *session.get_settings();
         if config.has_presses {
             let mut mask = vec![0; settings.input_bytes];
@@ -125,9 +132,9 @@ impl App {
             confirmed_state: (config.is_saving_enabled && !settings.features.contains(Feature::Snapshots))
                 .then(|| Box::new(state.clone())),
             knockout_count: state.count_knockouts(),
-            game: ArenaGame::new(state, config.session_config.get_slot_count())
-                .with_min_snapshot_bytes(config.min_snapshot_bytes),
+            game: Game::new(state, config),
             saved_frames: 0..0,
+            polled_status: None,
             outcome: None,
         };
         app.update_input(true);
@@ -165,18 +172,12 @@ impl App {
     /// Prefetches what `run_game_loop` or else `handle_datagram` uses at `depth` pointers from the app.
     #[inline]
     pub fn prefetch(&self, is_tick: bool, depth: usize) {
-        let saved_states = self.game.get_saved_states();
-        let used_states = self.saved_frames.clone().map(|frame| &saved_states[frame as usize % saved_states.len()]);
         match (is_tick, depth) {
             (false, 1 | 2) => self.session.prefetch_for_datagram(depth),
-            (true, 1) => {
+            (true, 1 | 2) => {
                 self.session.prefetch_for_tick(depth);
-                prefetch(self.game.get_state().get_fighters());
-                used_states.for_each(prefetch);
-            }
-            (true, 2) => {
-                self.session.prefetch_for_tick(depth);
-                used_states.for_each(|state| prefetch(state.get_fighters()));
+                self.game.prefetch(self.saved_frames.clone(), depth);
+                framelog_protocol::prefetch(&*self.input);
             }
             _ => {}
         }
@@ -218,12 +219,13 @@ impl App {
                 progress.delivered_command_count += 1;
             }
             observer.log.record(ClientEvent::FrameDelivered { frame, inputs: convert_inputs(inputs) });
-            observer.log.record(ClientEvent::StateHashed { frame, hash: state.compute_hash() });
             progress.delivered_frame_count += 1;
             if let (Some((checker, _)), Some(seat)) = (&mut observer.press_checker, self.seat) {
                 let is_pressed = matches!(inputs.get_input(seat), SeatInput::Input(input) if has_press_bit(input));
                 checker.handle_confirmed_frame(frame, is_pressed, &mut progress.presses);
             }
+            let Some(state) = state else { return };
+            observer.log.record(ClientEvent::StateHashed { frame, hash: state.compute_hash() });
             self.knockout_count = state.count_knockouts();
             if let Some(confirmed_state) = &mut self.confirmed_state {
                 confirmed_state.as_mut().clone_from(state);
@@ -231,7 +233,7 @@ impl App {
         });
         if observer.has_restored_snapshot {
             progress.restored_snapshot_counts[usize::from(self.seat.is_none())] += 1;
-            self.knockout_count = self.game.get_state().count_knockouts();
+            self.knockout_count = self.game.count_knockouts();
         }
         if report.confirmed_frame_count == self.session.get_settings().frame_limit {
             // The session refuses it for a spectator, after the end, and in a room without outcomes.
@@ -254,6 +256,13 @@ impl App {
 
     #[inline]
     fn handle_events(&mut self, log: &mut ClientLog) {
+        if let Game::Light { .. } = self.game {
+            // Each recorded event changes one of these, and polling reads cold state for the others.
+            let status = Some((self.session.get_state(), self.session.get_network_stats().leader));
+            if std::mem::replace(&mut self.polled_status, status) == status {
+                return;
+            }
+        }
         while let Some(event) = self.session.poll_event() {
             let (client_event, outcome) = match event {
                 _ if self.outcome.is_some() => continue,

@@ -120,7 +120,10 @@ impl Backend {
             (ApiRequest::KickSeat { room_id, seat, .. }, ApiResponse::Room(_)) => {
                 record_event(BackendEvent::KickConfirmed { seat });
                 let send_us = now_us + self.backfill_delay_us;
-                self.begin_request(send_us, ApiRequest::CreateSeatToken { room_id, seat, is_backfill: true });
+                self.begin_request(
+                    send_us,
+                    ApiRequest::CreateSeatToken { room_id, seat, is_backfill: true, players: Vec::new() },
+                );
             }
             (ApiRequest::CreateSeatToken { seat, .. }, ApiResponse::SeatToken { token, .. }) => {
                 return Some((seat, token));

@@ -38,6 +38,8 @@ pub(crate) enum Work {
     Datagram,
     /// [`Client::wake`]
     Tick,
+    /// Each of them, except for the record.
+    All,
 }
 
 /// The state that all clients of a shard share.
@@ -97,6 +99,14 @@ struct ScriptState {
     buffered_datagrams: Vec<(SocketAddr, Vec<u8>, u64)>,
 }
 
+/// A second address, from which a copy of each datagram arrives. It shares the loss of the client's link.
+#[derive(Clone, Copy)]
+struct SecondPath {
+    socket_id: SocketId,
+    added_delay_us: i32,
+    drops_replies: bool,
+}
+
 pub(crate) struct Client {
     pub identity: ClientIdentity,
     /// The deadline of the one timer that counts; other timers for this client are stale.
@@ -114,6 +124,7 @@ pub(crate) struct Client {
     /// The number of suspensions and hitches that currently stop the game loop.
     stop_count: u32,
     copy_count: u32,
+    second_path: Option<SecondPath>,
     tampering: Option<Box<Tampering>>,
     state: Box<ScriptState>,
 }
@@ -136,6 +147,7 @@ impl Client {
             fault_key: plan.link_stream.derive("fault_key", 0).draw_u64(),
             stop_count: 0,
             copy_count: 1,
+            second_path: None,
             tampering: tampering.map(Box::new),
             state: Box::new(ScriptState {
                 script,
@@ -182,15 +194,18 @@ impl Client {
             (Work::Downlink, 0) => return self.link.prefetch(Direction::Downlink),
             (Work::Downlink, _) => return,
             (Work::Tick, 0) => self.link.prefetch(Direction::Uplink),
-            (Work::Tick, 1) => context.network.prefetch_socket(self.socket_id),
-            (Work::Tick, 2) => context.network.prefetch_nat_entries(self.socket_id),
+            (Work::All, 0) => prefetch(&self.link),
+            (Work::Tick | Work::All, 1) => context.network.prefetch_socket(self.socket_id),
+            (Work::Tick | Work::All, 2) => context.network.prefetch_nat_entries(self.socket_id),
             _ => {}
         }
         match (depth.checked_sub(1), &self.app) {
             (None, app) => prefetch(app),
             (Some(recorder_depth), Some(app)) => {
-                context.recorder.prefetch(self.identity.handle, recorder_depth, work == Work::Datagram);
-                app.prefetch(work == Work::Tick, depth);
+                if work != Work::All {
+                    context.recorder.prefetch(self.identity.handle, recorder_depth, work == Work::Datagram);
+                }
+                app.prefetch(work != Work::Datagram, depth);
             }
             (Some(_), None) => {}
         }
@@ -206,6 +221,12 @@ impl Client {
         payload: &[u8],
         context: &mut Context,
     ) {
+        // This loss is not recorded, because it excuses no stall.
+        if socket_id != self.socket_id
+            && self.second_path.is_some_and(|path| path.socket_id == socket_id && path.drops_replies)
+        {
+            return;
+        }
         let Some(delivery) =
             self.draw_downlink_delivery(now_us, socket_id, source, payload.len(), &mut context.servers)
         else {
@@ -230,7 +251,9 @@ impl Client {
         servers: &mut Servers,
     ) -> Option<Delivery> {
         let added_us = servers.filter_packet(source, FaultDirection::Outbound, self.fault_key, payload_bytes)?;
-        let link = if socket_id == self.socket_id { &mut self.link } else { &mut self.state.old_path.as_mut()?.1 };
+        let is_current =
+            socket_id == self.socket_id || self.second_path.is_some_and(|path| path.socket_id == socket_id);
+        let link = if is_current { &mut self.link } else { &mut self.state.old_path.as_mut()?.1 };
         let delivery = link.transmit(Direction::Downlink, now_us, payload_bytes)?;
         Some(Delivery { arrival_us: delivery.arrival_us + added_us, ..delivery })
     }
@@ -258,7 +281,7 @@ impl Client {
         let wake_us = app_deadline_us.max(earliest_us).min(self.next_step_us);
         if wake_us < self.wake_us {
             self.wake_us = wake_us;
-            network.timers.insert(wake_us, Timer::Client { client_index: self.identity.client_index });
+            network.set_timer(wake_us, Timer::Client { client_index: self.identity.client_index });
         }
     }
 
@@ -323,6 +346,12 @@ impl Client {
                         payload,
                         delivery,
                     );
+                    if let Some(SecondPath { socket_id, added_delay_us, .. }) = self.second_path {
+                        let arrival_us = delivery.arrival_us.saturating_add_signed(added_delay_us.into()).max(now_us);
+                        let (network, delivery) = (&mut context.network, Delivery { arrival_us, ..delivery });
+                        network.refresh_nat_entry(now_us, socket_id, destination);
+                        network.enqueue_packet(now_us, Direction::Uplink, socket_id, destination, payload, delivery);
+                    }
                 }
             }
         }
@@ -335,7 +364,12 @@ impl Client {
 
     pub fn retire_sockets(&mut self, network: &mut Network, io: &mut impl PopulationIo) {
         self.retire_old_path(network, io);
+        self.retire_second_path(network, io);
         network.retire_socket(self.socket_id, io);
+    }
+
+    fn retire_second_path(&mut self, network: &mut Network, io: &mut impl PopulationIo) {
+        self.second_path.take().into_iter().for_each(|path| network.retire_socket(path.socket_id, io));
     }
 
     fn retire_old_path(&mut self, network: &mut Network, io: &mut impl PopulationIo) {
@@ -349,7 +383,7 @@ impl Client {
         if has_new_ip {
             self.state.public_ip_key = self.state.stream.draw_u64();
         }
-        let socket_id = network.open_socket(self.identity.client_index, self.state.public_ip_key, io);
+        let socket_id = network.open_socket(&self.identity, self.state.public_ip_key, io);
         std::mem::replace(&mut self.socket_id, socket_id)
     }
 
@@ -406,6 +440,11 @@ impl Client {
                 log.record(ClientEvent::Rebound);
                 self.replace_socket(false, &mut context.network, io);
             }
+            ActionKind::SecondPath { added_delay_us, drops_replies } => {
+                self.retire_second_path(&mut context.network, io);
+                let socket_id = context.network.open_socket(&self.identity, self.state.public_ip_key, io);
+                self.second_path = Some(SecondPath { socket_id, added_delay_us, drops_replies });
+            }
             ActionKind::NetworkSwitch { .. } => {
                 log.record(ClientEvent::Rebound);
                 self.retire_old_path(&mut context.network, io);
@@ -448,6 +487,7 @@ impl Client {
     fn end_action(&mut self, now_us: u64, action: Action, context: &mut Context, io: &mut impl PopulationIo) {
         let mut log = self.open_log(now_us, &mut context.recorder);
         match action.kind {
+            ActionKind::SecondPath { .. } => self.retire_second_path(&mut context.network, io),
             ActionKind::NetworkSwitch { .. } => self.retire_old_path(&mut context.network, io),
             ActionKind::Suspend { .. } => {
                 self.stop_count -= 1;

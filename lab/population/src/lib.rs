@@ -8,6 +8,7 @@ mod app;
 mod backend;
 mod client;
 mod clock;
+mod game;
 mod io;
 mod network;
 mod observer;
@@ -21,6 +22,6 @@ mod tampering;
 mod timer_wheel;
 
 pub use io::{PopulationIo, SocketId};
-pub use population::{Population, PopulationConfig, Progress};
+pub use population::{Population, PopulationConfig, Progress, RealTimePopulation};
 pub use presses::PressCounts;
 pub use room_request::RoomRequest;

@@ -1,13 +1,12 @@
 //! Sockets, NAT filtering and the packets that emulated links hold in flight.
 
-use std::collections::VecDeque;
 use std::net::SocketAddr;
 
 use framelog_protocol::prefetch;
 use framelog_scenario::{Delivery, Direction};
 use slab::Slab;
-use smallvec::SmallVec;
 
+use crate::client::ClientIdentity;
 use crate::timer_wheel::TimerWheel;
 use crate::{PopulationIo, SocketId};
 
@@ -27,6 +26,7 @@ pub(crate) enum Timer {
 struct Socket {
     /// `None` once the client has moved on. The socket stays open until its packets in flight have arrived.
     client_index: Option<u32>,
+    room_index: u32,
     in_flight_count: u32,
     /// When the client last sent to each address.
     nat_entries: Vec<(SocketAddr, u64)>,
@@ -39,15 +39,6 @@ struct Packet {
     server_address: SocketAddr,
     payload: Vec<u8>,
     enqueued_us: u64,
-}
-
-/// A datagram that was read from a socket, and has not entered the downlink.
-#[derive(Debug)]
-pub(crate) struct Arrival {
-    pub time_us: u64,
-    pub socket_id: SocketId,
-    pub source: SocketAddr,
-    pub payload: SmallVec<[u8; 128]>,
 }
 
 /// A packet that has crossed a client's downlink and NAT.
@@ -66,26 +57,28 @@ pub(crate) struct Datagram<'a> {
 #[derive(Debug)]
 pub(crate) struct Network {
     pub timers: TimerWheel<Timer>,
+    /// If present, it takes the new timers of rooms, clients and packets in place of `timers`.
+    pub diverted_timers: Option<Vec<(u64, Timer)>>,
     sockets: Slab<Socket>,
     /// A pool: free packets keep their buffers.
     packets: Vec<Packet>,
     free_packet_indices: Vec<u32>,
-    arrivals: VecDeque<Arrival>,
 }
 
 impl Network {
     pub fn new() -> Self {
         Self {
             timers: TimerWheel::new(),
+            diverted_timers: None,
             sockets: Slab::new(),
             packets: Vec::new(),
             free_packet_indices: Vec::new(),
-            arrivals: VecDeque::new(),
         }
     }
 
-    pub fn open_socket(&mut self, client_index: u32, public_ip_key: u64, io: &mut impl PopulationIo) -> SocketId {
-        let socket = Socket { client_index: Some(client_index), in_flight_count: 0, nat_entries: Vec::new() };
+    pub fn open_socket(&mut self, owner: &ClientIdentity, public_ip_key: u64, io: &mut impl PopulationIo) -> SocketId {
+        let (client_index, room_index) = (Some(owner.client_index), owner.room_index);
+        let socket = Socket { client_index, room_index, in_flight_count: 0, nat_entries: Vec::new() };
         let socket_id = SocketId(self.sockets.insert(socket) as u32);
         io.open_socket(socket_id, public_ip_key);
         socket_id
@@ -101,21 +94,28 @@ impl Network {
         let socket = &self.sockets[socket_id.0 as usize];
         if socket.client_index.is_none() && socket.in_flight_count == 0 {
             self.sockets.remove(socket_id.0 as usize);
-            self.arrivals.retain(|arrival| arrival.socket_id != socket_id);
             io.close_socket(socket_id);
         }
     }
 
     #[inline]
-    pub fn queue_arrival(&mut self, time_us: u64, socket_id: SocketId, source: SocketAddr, payload: &[u8]) {
-        self.arrivals.push_back(Arrival { time_us, socket_id, source, payload: SmallVec::from_slice(payload) });
+    pub fn set_timer(&mut self, due_us: u64, timer: Timer) {
+        match &mut self.diverted_timers {
+            Some(timers) if timer != Timer::Arrival => timers.push((due_us, timer)),
+            _ => self.timers.insert(due_us, timer),
+        }
     }
 
-    /// Removes the oldest arrival if it was read by `time_us`.
+    /// Returns the room of the client that uses the socket.
     #[inline]
-    pub fn pop_arrival(&mut self, time_us: u64) -> Option<Arrival> {
-        self.arrivals.front().filter(|arrival| arrival.time_us <= time_us)?;
-        self.arrivals.pop_front()
+    pub fn find_room_index(&self, socket_id: SocketId) -> Option<u32> {
+        let socket = self.sockets.get(socket_id.0 as usize)?;
+        socket.client_index.map(|_| socket.room_index)
+    }
+
+    #[inline]
+    pub fn get_direction(&self, packet_index: u32) -> Direction {
+        self.packets[packet_index as usize].direction
     }
 
     pub fn has_open_sockets(&self) -> bool {
@@ -196,7 +196,7 @@ impl Network {
             packet.payload.clear();
             packet.payload.extend_from_slice(payload);
             self.sockets[socket_id.0 as usize].in_flight_count += 1;
-            self.timers.insert(delivery.arrival_us, Timer::Packet { packet_index });
+            self.set_timer(delivery.arrival_us, Timer::Packet { packet_index });
         }
     }
 

@@ -3,6 +3,7 @@
 mod backends;
 mod prefetch;
 mod real_time;
+mod room_schedule;
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
@@ -19,6 +20,7 @@ use framelog_scenario::{
 use rustc_hash::FxHashMap;
 use slab::Slab;
 
+pub use self::real_time::RealTimePopulation;
 use crate::app::{AppConfig, Outcome};
 use crate::client::{Client, ClientIdentity, ClientSetup, Context, SpawnRequest};
 use crate::network::{Network, Timer};
@@ -118,7 +120,7 @@ impl Population {
         };
         rooms.into_iter().for_each(|request| population.schedule_arrival(request));
         for end_us in [population.scenario.get_measurement_end_us(), population.scenario.get_drain_end_us()] {
-            population.context.network.timers.insert(end_us, Timer::Arrival);
+            population.context.network.set_timer(end_us, Timer::Arrival);
         }
         population
     }
@@ -126,7 +128,11 @@ impl Population {
     /// Does everything that is due at `now_us`.
     pub fn advance(&mut self, now_us: u64, io: &mut impl PopulationIo) {
         self.now_us = now_us;
-        while self.handle_next_timer(now_us, io) {}
+        while let Some((due_us, timer)) = self.context.network.timers.pop_due(now_us) {
+            if self.handle_timer(due_us, timer, io) && matches!(timer, Timer::Client { .. }) {
+                self.context.recorder.record_tick_lateness(now_us, now_us - due_us);
+            }
+        }
     }
 
     pub fn get_next_deadline_us(&self) -> u64 {
@@ -202,17 +208,16 @@ impl Population {
         self.context.recorder.finish(now_us)
     }
 
-    /// Lateness is recorded against `real_us`, which is at least the clients' time.
+    /// Handles a timer at `self.now_us`. Returns false if it is stale.
     #[inline]
-    fn handle_next_timer(&mut self, real_us: u64, io: &mut impl PopulationIo) -> bool {
+    fn handle_timer(&mut self, due_us: u64, timer: Timer, io: &mut impl PopulationIo) -> bool {
         let now_us = self.now_us;
-        let Some((due_us, timer)) = self.context.network.timers.pop_due(now_us) else { return false };
         match timer {
             Timer::Packet { packet_index } => {
-                if real_us - due_us > MAX_UNRECORDED_PACKET_LATENESS_US
+                if now_us - due_us > MAX_UNRECORDED_PACKET_LATENESS_US
                     && let Some(client_index) = self.context.network.find_sender(packet_index)
                 {
-                    let event = ClientEvent::PacketDelayed { lateness_us: real_us - due_us };
+                    let event = ClientEvent::PacketDelayed { lateness_us: now_us - due_us };
                     self.context.recorder.record(now_us, self.clients[client_index as usize].identity.handle, event);
                 }
                 if let Some(packet) = self.context.network.complete_packet(now_us, packet_index, io) {
@@ -222,15 +227,16 @@ impl Population {
                 }
             }
             Timer::Client { client_index } => {
-                if self.clients.get(client_index as usize).is_some_and(|client| client.wake_us == due_us) {
-                    self.context.recorder.record_tick_lateness(real_us, real_us - due_us);
-                    self.wake_client(client_index, io);
+                if self.clients.get(client_index as usize).is_none_or(|client| client.wake_us != due_us) {
+                    return false;
                 }
+                self.wake_client(client_index, io);
             }
             Timer::Room { room_index } => {
-                if self.rooms.get(room_index as usize).is_some_and(|room| room.wake_us == due_us) {
-                    self.wake_room(room_index, io);
+                if self.rooms.get(room_index as usize).is_none_or(|room| room.wake_us != due_us) {
+                    return false;
                 }
+                self.wake_room(room_index, io);
             }
             Timer::Arrival => {
                 if let Some(entry) = self.pending_arrivals.first_entry().filter(|entry| entry.key().0 <= now_us) {
@@ -246,7 +252,7 @@ impl Population {
         let arrival = request.arrival;
         if arrival.time_us < self.scenario.get_measurement_end_us() {
             self.pending_arrivals.insert((arrival.time_us, arrival.room_index), request);
-            self.context.network.timers.insert(arrival.time_us, Timer::Arrival);
+            self.context.network.set_timer(arrival.time_us, Timer::Arrival);
         }
     }
 
@@ -276,7 +282,7 @@ impl Population {
         let room = &mut self.rooms[room_index as usize];
         if wake_us < room.wake_us {
             room.wake_us = wake_us;
-            self.context.network.timers.insert(wake_us, Timer::Room { room_index });
+            self.context.network.set_timer(wake_us, Timer::Room { room_index });
         }
     }
 
@@ -354,6 +360,7 @@ impl Population {
             },
             rollback_budget_frames: self.scenario.client.rollback_budget_frames,
             min_snapshot_bytes: self.scenario.rooms.snapshot_bytes.unwrap_or(0) as usize,
+            is_light: self.scenario.rooms.is_light(&room.plan.arrival),
             has_presses: self.scenario.client.has_presses,
             commands_per_s: self.scenario.rooms.commands_per_s,
             input_changes_per_s: plan.input_changes_per_s,
@@ -362,14 +369,16 @@ impl Population {
         };
         let entry = self.clients.vacant_entry();
         let identity = ClientIdentity { client_index: entry.key() as u32, room_index, plan_index, handle };
+        let link = Link::new(&self.scenario, plan);
+        room.min_delays.include_link(&link);
         let setup = ClientSetup {
-            link: Link::new(&self.scenario, plan),
+            link,
             script: Script::new(plan, token.settings.tick_hz),
             tampering: is_faulty
                 .then(|| Tampering::new(token.settings.input_bytes, plan.stream.derive("tampering", 0))),
             app_config,
             run_id: self.run_id,
-            socket_id: self.context.network.open_socket(identity.client_index, plan.public_ip_key, io),
+            socket_id: self.context.network.open_socket(&identity, plan.public_ip_key, io),
         };
         entry
             .insert(Client::new(self.now_us, identity, plan, setup))

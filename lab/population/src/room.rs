@@ -3,7 +3,7 @@
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, CreatedRoom, UnavailableReason};
 use framelog_protocol::{LeaderPreference, RoomId, Token};
 use framelog_record::{CreationReply, Recorder, RoomHandle};
-use framelog_scenario::{ClientRole, RoomPlan};
+use framelog_scenario::{ClientRole, Direction, Link, RoomPlan};
 
 use crate::backend::Backend;
 
@@ -30,12 +30,30 @@ struct PendingRequest {
     retry_interval_us: u64,
 }
 
+/// Lower bounds of the delays on the links of all clients that a room has had. `None` before its first client.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct MinDelays(Option<[u64; 2]>);
+
+impl MinDelays {
+    pub fn include_link(&mut self, link: &Link) {
+        let delays_us = self.0.get_or_insert([u64::MAX; 2]);
+        for direction in [Direction::Uplink, Direction::Downlink] {
+            delays_us[direction as usize] = delays_us[direction as usize].min(link.get_min_delay_us(direction));
+        }
+    }
+
+    pub fn get_delay_us(&self, direction: Direction) -> u64 {
+        self.0.map_or(0, |delays_us| delays_us[direction as usize])
+    }
+}
+
 pub(crate) struct Room {
     pub plan: RoomPlan,
     pub handle: RoomHandle,
     /// The deadline of the one timer that counts; other timers for this room are stale.
     pub wake_us: u64,
     pub client_count: u32,
+    pub min_delays: MinDelays,
     pub is_refused: bool,
     /// Set once a client has been handed the last frame.
     pub knockout_count: Option<u32>,
@@ -65,6 +83,7 @@ impl Room {
             handle,
             wake_us: u64::MAX,
             client_count: 0,
+            min_delays: MinDelays::default(),
             is_refused: false,
             knockout_count: None,
             next_intrusion_us: 0,
@@ -103,6 +122,7 @@ impl Room {
         request.retry_interval_us = (request.retry_interval_us * 2).min(MAX_RETRY_INTERVAL_US);
         Some(match request.need {
             Need::Creation => ApiRequest::CreateRoom {
+                players: Vec::new(),
                 metadata: String::new(),
                 settings: self.plan.settings,
                 seat_groups: Vec::new(),

@@ -61,8 +61,10 @@ impl<'a> Cluster<'a> {
     }
 
     pub fn start_servers(&mut self, server_ids: impl IntoIterator<Item = u8>) -> Result<()> {
-        let seeds = [1, 2, 3, 4].map(|server_id| format!("{}:7800", get_server_ip(server_id))).join(",");
         for server_id in server_ids {
+            // A founding needs every seed, and a case may start with three servers.
+            let seeds = (1..=server_id.clamp(3, 4)).map(|seed_id| format!("{}:7800", get_server_ip(seed_id)));
+            let seeds = Vec::from_iter(seeds).join(",");
             let (ip, zone) = (get_server_ip(server_id), server_id % 3);
             let log_path = self.log_directory.join(format!("server-{server_id}.log"));
             let process = Command::new(self.binary)
@@ -123,9 +125,7 @@ impl<'a> Cluster<'a> {
     /// Kills a majority, and restarts the first `restart_count` of it after `duration_ms`. The hosts keep their markers.
     pub fn restart_majority(&mut self, server_ids: &[u8], restart_count: usize, duration_ms: u64) -> Result<()> {
         self.terminate_servers(server_ids, Signal::KILL)?;
-        self.start_servers_after_pause(&server_ids[..restart_count], duration_ms)?;
-        self.faults.partial_restarts_ms.extend((restart_count < server_ids.len()).then(get_now_ms));
-        Ok(())
+        self.start_servers_after_pause(&server_ids[..restart_count], duration_ms)
     }
 
     /// Kills a majority, deletes its markers as a power loss does, and restarts it after `duration_ms`.

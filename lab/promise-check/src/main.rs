@@ -1,23 +1,24 @@
 //! Records real clients and the HTTP API while `framelog serve` processes fail, and checks the record against the
-//! promises. `journal/promise-check.md` lists the promises and their rules.
+//! promises. `journal/reviews/promise-check.md` lists the promises and their rules.
 
 mod api;
 mod cases;
 mod client;
 mod cluster;
+mod feed;
 mod record;
 mod room;
 mod rules;
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::num::NonZeroU8;
+use std::num::{NonZeroU8, NonZeroUsize};
 use std::path::{Path, PathBuf};
 use std::process::{Command, ExitCode};
 use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::Parser;
 use clap::builder::PossibleValuesParser;
 
@@ -38,6 +39,11 @@ struct Arguments {
     /// Runs only this case.
     #[arg(long, value_parser = PossibleValuesParser::new(CASES.iter().map(|case| case.name)))]
     case: Option<String>,
+    /// Splits the cases into this many parts, of which only the one with `--shard-index` runs.
+    #[arg(long, default_value = "1")]
+    shard_count: NonZeroUsize,
+    #[arg(long, default_value_t = 0, requires = "shard_count")]
+    shard_index: usize,
     /// How many cases run at once. Each needs two idle cores.
     #[arg(long, default_value = "4")]
     jobs: NonZeroU8,
@@ -57,7 +63,9 @@ fn record_case(case: &Case, arguments: &Arguments, log_directory: &Path) -> Resu
     let mut cluster = cluster::Cluster::new(&arguments.binary, log_directory, api, case.bootstrap_server_id)?;
     cluster.start_servers(1..=case.server_count)?;
     cluster.wait_until_ready()?;
-    let (rooms, script_result) = std::thread::scope(|scope| {
+    let are_rooms_finished = &AtomicBool::new(false);
+    let (rooms, feed, script_result) = std::thread::scope(|scope| {
+        let feed_thread = scope.spawn(|| feed::follow_feed(api, are_rooms_finished));
         let script_thread = scope.spawn(|| {
             for (delay_s, inject_fault) in case.steps {
                 sleep_ms(delay_s * 1000);
@@ -77,9 +85,12 @@ fn record_case(case: &Case, arguments: &Arguments, log_directory: &Path) -> Resu
         }
         are_faults_finished.store(true, Ordering::Relaxed);
         let rooms = room_threads.into_iter().map(|thread| thread.join().expect("a room thread panicked"));
-        (rooms.collect::<Result<_>>(), script_thread.join().expect("the fault script panicked"))
+        let rooms = Vec::from_iter(rooms);
+        are_rooms_finished.store(true, Ordering::Relaxed);
+        let feed = feed_thread.join().expect("the feed thread panicked");
+        (rooms.into_iter().collect::<Result<_>>(), feed, script_thread.join().expect("the fault script panicked"))
     });
-    Ok(Record { rooms: rooms?, faults: cluster.into_record(script_result) })
+    Ok(Record { rooms: rooms?, feed: feed?, faults: cluster.into_record(script_result) })
 }
 
 /// Returns whether the case passed.
@@ -105,7 +116,11 @@ fn run_case(case: &Case, arguments: &Arguments) -> Result<bool> {
 
 /// Returns whether all selected cases passed.
 fn run_child_processes(arguments: &Arguments) -> Result<bool> {
-    let is_selected = |index: &usize| arguments.case.as_ref().is_none_or(|name| name == CASES[*index].name);
+    let Arguments { case, shard_count, shard_index, .. } = arguments;
+    ensure!(*shard_index < shard_count.get(), "--shard-index {shard_index} is not below --shard-count {shard_count}");
+    let is_selected = |index: &usize| {
+        *index % *shard_count == *shard_index && case.as_ref().is_none_or(|name| name == CASES[*index].name)
+    };
     // The last cases take longest, so they start first.
     let pending_indices = Mutex::new((0..CASES.len()).rev().filter(is_selected));
     let run_worker = || -> Result<bool> {

@@ -145,8 +145,6 @@ pub struct RoomRecord {
 pub struct FaultRecord {
     /// When no majority was running and connected.
     pub pauses_us: Vec<Range<u64>>,
-    /// When servers restarted beside one that stayed down.
-    pub partial_restarts_ms: Vec<u64>,
     /// When one server was cut off from all others.
     pub isolations_us: Vec<(IpAddr, Range<u64>)>,
     /// Unplanned exits, failed drains and servers that did not become ready.
@@ -154,7 +152,17 @@ pub struct FaultRecord {
 }
 
 #[derive(Default, Serialize)]
+pub struct FeedRecord {
+    /// By room id, the distinct results that the feed has returned.
+    pub results: BTreeMap<String, BTreeSet<MatchResult>>,
+    pub lost_room_ids: BTreeSet<String>,
+    pub has_gap: bool,
+    pub calls: Vec<ApiCall>,
+}
+
+#[derive(Default, Serialize)]
 pub struct Record {
     pub rooms: Vec<RoomRecord>,
+    pub feed: FeedRecord,
     pub faults: FaultRecord,
 }

@@ -8,7 +8,7 @@ use crate::merge::Merge;
 const PRECISION_BITS: u32 = 7;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Histogram {
+pub struct Histogram {
     bucket_counts: Vec<u64>,
     max_value: u64,
 }

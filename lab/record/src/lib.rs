@@ -24,11 +24,13 @@ mod violation;
 pub use evaluate::freezes::{CauseCounts, FreezeCause, FreezeResult, LinkClassResult, MatchCounts};
 pub use evaluate::get_stall_limit_us;
 pub use evaluate::incidents::{Incident, Incidents};
+pub use evaluate::phases::{PhaseKind, PhaseSamples};
 pub use evaluate::result::{LongStall, ShardResult};
 pub use event::{
     AbsenceKind, BackendEvent, ClientEvent, ClientInfo, CreationReply, FrameInputs, RefusalReason, Role, RoomInfo,
 };
 pub use framelog_scenario::Expectation;
+pub use histogram::Histogram;
 pub use recorder::{ClientHandle, Recorder, RoomHandle};
 pub use report::{DisturbanceReport, MAX_STALL_US, Metrics, MissedLimit, Report};
 pub use saved_record::{SavedRecord, write_run_files};

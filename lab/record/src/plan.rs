@@ -60,7 +60,9 @@ fn plan_event(scenario: &Scenario, event: &ClientEvent) -> EventPlan {
         ClientEventKind::RouteChange { duration_s, .. } => {
             (None, duration_s.as_ref().map_or(scenario.get_drain_end_us(), get_mean_us))
         }
-        ClientEventKind::NatRebind {} | ClientEventKind::SpectatorJoin {} => (None, 0),
+        ClientEventKind::NatRebind {} | ClientEventKind::SecondPath { .. } | ClientEventKind::SpectatorJoin {} => {
+            (None, 0)
+        }
     };
     let start_us = scenario.get_time_us(event.at_s);
     let return_us = absence_us.map(|absence_us| start_us + absence_us);

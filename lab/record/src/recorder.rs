@@ -3,7 +3,7 @@
 use std::io;
 use std::path::Path;
 
-use framelog_scenario::Scenario;
+use framelog_scenario::{Rooms, Scenario};
 use serde::{Deserialize, Serialize};
 use slab::Slab;
 
@@ -47,6 +47,7 @@ pub(crate) enum Entry<'a> {
 /// Records and checks the rooms of one shard. A room and all its clients belong to one recorder.
 pub struct Recorder {
     context: StreamContext,
+    room_options: Rooms,
     open_rooms: Slab<RoomChecker>,
     closed_rooms: Vec<RoomSummary>,
     writer: Option<EventWriter>,
@@ -67,6 +68,7 @@ impl Recorder {
         };
         Self {
             context,
+            room_options: scenario.rooms.clone(),
             open_rooms: Slab::new(),
             closed_rooms: Vec::new(),
             writer: None,
@@ -91,7 +93,8 @@ impl Recorder {
     /// Records the first request to create a room.
     pub fn open_room(&mut self, now_us: u64, info: RoomInfo) -> RoomHandle {
         self.write_entry(now_us, || Entry::OpenRoom(info.clone()));
-        RoomHandle(self.open_rooms.insert(RoomChecker::new(now_us, info)) as u32)
+        let is_light = self.room_options.is_light(&info.arrival);
+        RoomHandle(self.open_rooms.insert(RoomChecker::new(now_us, info, is_light)) as u32)
     }
 
     /// Records each reply to the creation request and to its repetitions.
@@ -136,6 +139,12 @@ impl Recorder {
         if expects_frame {
             room.prefetch_for_frame(depth);
         }
+    }
+
+    /// Like [`Self::prefetch`], for all events of all clients of `room`.
+    #[inline]
+    pub fn prefetch_room(&self, room: RoomHandle, depth: usize) {
+        self.open_rooms[room.0 as usize].prefetch_all(depth);
     }
 
     /// Frees a room's history. Call it when none of its clients will record another event.

@@ -118,6 +118,11 @@ pub(crate) struct LatencySeries {
 
 impl LatencySeries {
     #[inline]
+    pub fn prefetch(&self) {
+        self.bytes.last().into_iter().for_each(framelog_protocol::prefetch);
+    }
+
+    #[inline]
     pub fn push(&mut self, sampled_us: u64, latency_us: u64) {
         let (time, latency) = ((sampled_us / SAMPLE_TIME_UNIT_US) as i64, latency_us.div_ceil(LATENCY_UNIT_US) as i64);
         self.bytes.write_signed_varint(time - self.last_time);

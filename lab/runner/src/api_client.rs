@@ -36,8 +36,13 @@ pub struct ApiClient {
 
 impl ApiClient {
     pub fn new(address: SocketAddr, api_key: &str) -> Self {
+        Self::with_timeout(address, api_key, Some(REQUEST_TIMEOUT))
+    }
+
+    /// With a `timeout`, `ureq` starts a thread for each request, which limits a process to a few thousand a second.
+    pub fn with_timeout(address: SocketAddr, api_key: &str, timeout: Option<Duration>) -> Self {
         let config = Agent::config_builder()
-            .timeout_global(Some(REQUEST_TIMEOUT))
+            .timeout_global(timeout)
             .http_status_as_error(false)
             .proxy(None)
             .input_buffer_size(16 << 10)
@@ -95,7 +100,7 @@ impl ApiClient {
     ) -> Result<SeatTokenResponse, ApiCallError> {
         parse_response(
             self.build_post(&format!("/v1/rooms/{room_id}/seats/{seat}/tokens"))
-                .send_json(SeatTokenRequest { backfill })?,
+                .send_json(SeatTokenRequest { backfill, players: Vec::new() })?,
         )
     }
 
@@ -138,7 +143,7 @@ impl ApiClient {
         Ok(self.agent.get(format!("{}/metrics", self.base_url)).call()?.body_mut().read_to_string()?)
     }
 
-    fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiCallError> {
+    pub fn fetch_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiCallError> {
         Ok(self.fetch_body(path)?.read_json()?)
     }
 

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::os::unix::process::CommandExt;
+use std::path::Path;
 use std::process::{Child, ChildStdin, ChildStdout, Command, ExitStatus};
 use std::sync::LazyLock;
 use std::sync::mpsc::{Sender, channel};
@@ -28,6 +29,8 @@ static SPAWNER: LazyLock<Sender<SpawnRequest>> = LazyLock::new(|| {
 pub struct ResourceUsage {
     /// User and system time.
     pub cpu_time_us: u64,
+    /// The system time alone.
+    pub kernel_time_us: u64,
     pub resident_bytes: u64,
 }
 
@@ -84,7 +87,7 @@ impl ChildProcess {
 
     /// Returns the usage so far, or `None` if the child has been reaped.
     pub fn read_usage(&self) -> Option<ResourceUsage> {
-        read_process_usage(self.get_pid())
+        read_task_usage(Path::new(&format!("/proc/{}", self.get_pid())))
     }
 }
 
@@ -95,14 +98,16 @@ impl Drop for ChildProcess {
     }
 }
 
-fn read_process_usage(pid: u32) -> Option<ResourceUsage> {
-    let text = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
+/// `directory` is that of a process or a thread under `/proc`.
+pub(crate) fn read_task_usage(directory: &Path) -> Option<ResourceUsage> {
+    let text = std::fs::read_to_string(directory.join("stat")).ok()?;
     // Field numbers are those of proc_pid_stat(5). Field 2, the parenthesized command name, may contain spaces.
     let fields: Vec<&str> = text.rsplit_once(')')?.1.split_whitespace().collect();
     let read_field = |number: usize| fields.get(number - 3)?.parse::<u64>().ok();
-    let tick_count = read_field(14)? + read_field(15)?;
+    let read_time_us = |number| Some(read_field(number)? * 1_000_000 / rustix::param::clock_ticks_per_second());
     Some(ResourceUsage {
-        cpu_time_us: tick_count * 1_000_000 / rustix::param::clock_ticks_per_second(),
+        cpu_time_us: read_time_us(14)? + read_time_us(15)?,
+        kernel_time_us: read_time_us(15)?,
         resident_bytes: read_field(24)? * rustix::param::page_size() as u64,
     })
 }

@@ -32,6 +32,8 @@ pub struct ClusterOptions {
     pub api_key: Option<String>,
     /// More flags of `framelog serve`.
     pub server_arguments: Vec<String>,
+    /// More environment variables of the servers.
+    pub server_variables: Vec<(String, String)>,
     /// Where the servers' logs are kept. By default they are deleted with the cluster.
     pub log_directory: Option<PathBuf>,
     /// With `None`, the servers are plain `framelog serve` processes, and only signals and file copies affect them.
@@ -61,6 +63,7 @@ impl ClusterOptions {
             first_port: None,
             api_key: None,
             server_arguments: Vec::new(),
+            server_variables: Vec::new(),
             log_directory: None,
             emulation: None,
         }

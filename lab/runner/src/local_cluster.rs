@@ -61,6 +61,8 @@ pub struct LocalCluster {
     cluster_secret: String,
     api_key: String,
     rng: SmallRng,
+    /// A founding needs every seed, so no spare is one before it.
+    is_founded: bool,
     /// Declared after `servers`, so that it is dropped after them.
     directory: ScratchDirectory,
     /// Has a subdirectory for each server, which stands for the memory of that server's host.
@@ -96,12 +98,14 @@ impl LocalCluster {
             directory: ScratchDirectory::create().context("cannot create a temporary directory")?,
             memory_directory: ScratchDirectory::create_in(MEMORY_DIRECTORY.as_ref())
                 .with_context(|| format!("cannot create a directory in {MEMORY_DIRECTORY}"))?,
+            is_founded: false,
             options,
             cluster_secret,
             api_key,
         };
         (0..cluster.options.server_count).try_for_each(|index| cluster.spawn_server(index))?;
         cluster.wait_until_ready()?;
+        cluster.is_founded = true;
         Ok(cluster)
     }
 
@@ -351,11 +355,13 @@ impl LocalCluster {
     fn build_command(&self, index: usize) -> Command {
         let (options, ports) = (&self.options, &self.servers[index].ports);
         // The last server is a seed too, because scenarios remove whole ranges of the first ones.
-        let seeds = self.servers.iter().take(SEED_COUNT - 1).chain(self.servers.iter().skip(SEED_COUNT - 1).last());
+        let servers = if self.is_founded { &self.servers } else { &self.servers[..options.server_count] };
+        let seeds = servers.iter().take(SEED_COUNT - 1).chain(servers.iter().skip(SEED_COUNT - 1).last());
         let seeds: Vec<String> = seeds.map(|server| server.ports.get_peer_address().to_string()).collect();
         let mut command = Command::new(&options.program);
-        // The operator's own configuration must not connect these servers to another cluster.
-        for (name, _) in std::env::vars_os().filter(|(name, _)| name.as_encoded_bytes().starts_with(b"FRAMELOG_")) {
+        // The operator's own configuration must not connect these servers to another cluster or object store.
+        let is_configuration = |name: &[u8]| name.starts_with(b"FRAMELOG_") || name.starts_with(b"AWS_");
+        for (name, _) in std::env::vars_os().filter(|(name, _)| is_configuration(name.as_encoded_bytes())) {
             command.env_remove(name);
         }
         command
@@ -370,7 +376,9 @@ impl LocalCluster {
             .arg("--data-directory")
             .arg(self.get_data_directory(index))
             .args(options.has_gateways.then(|| format!("--gateway-listen={}", ports.get_gateway_address())))
+            .args(options.has_gateways.then(|| format!("--gateway-port-stride={}", crate::port_block::BLOCK_SIZE)))
             .args(&options.server_arguments)
+            .envs(options.server_variables.iter().cloned())
             .env("FRAMELOG_MARKER_DIRECTORY", self.get_marker_directory(index))
             .env("FRAMELOG_CLUSTER_SECRET", &self.cluster_secret)
             .env("FRAMELOG_API_KEY", &self.api_key);

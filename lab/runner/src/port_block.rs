@@ -8,7 +8,7 @@ use rand::Rng;
 /// The most threads that a server of a local cluster may have: each takes a client port and a peer port.
 pub const MAX_THREAD_COUNT: u16 = 16;
 /// The last port is the gateway's.
-const BLOCK_SIZE: u16 = 2 * MAX_THREAD_COUNT + 1;
+pub const BLOCK_SIZE: u16 = 2 * MAX_THREAD_COUNT + 1;
 /// Blocks lie below Linux's ephemeral range, so no client socket takes the port of a server that is restarting.
 const FIRST_PORT: u16 = 10_240;
 const BLOCK_COUNT: u16 = (32_768 - FIRST_PORT) / BLOCK_SIZE;

@@ -14,8 +14,8 @@ use crate::scenario_clock::{ScenarioClock, get_unix_time_us};
 use crate::scratch_directory::ScratchDirectory;
 use crate::shard_processes::ShardProcesses;
 use crate::{
-    ApiClient, ClusterOptions, Emulation, LoadProgress, LocalCluster, RunDescription, ShardConfig, ShardFile,
-    TimelineFile, check_interruption,
+    ApiClient, ClusterOptions, Emulation, LoadProgress, LocalCluster, PlayerNetwork, RunDescription, ShardConfig,
+    ShardFile, TimelineFile, check_interruption,
 };
 
 /// The time that shards have to start.
@@ -33,6 +33,7 @@ pub struct RunOptions {
     pub program: PathBuf,
     pub scenario: Scenario,
     pub size: Size,
+    pub player_network: PlayerNetwork,
     pub record_directory: Option<PathBuf>,
     /// Where the logs and final metrics of local servers are kept.
     pub log_directory: Option<PathBuf>,
@@ -47,6 +48,7 @@ impl RunOptions {
             program: program.into(),
             size: scenario.size.single_machine,
             scenario,
+            player_network: PlayerNetwork::default(),
             record_directory: None,
             log_directory: None,
             server_arguments: Vec::new(),
@@ -76,6 +78,10 @@ pub enum RunEvent {
 /// Runs a scenario on a new local cluster.
 pub fn run_scenario(options: &RunOptions, mut handle_event: impl FnMut(RunEvent)) -> Result<Report> {
     let (scenario, size) = (&options.scenario, &options.size);
+    ensure!(
+        !scenario.faults.iter().any(|fault| matches!(fault.kind, FaultKind::LimitLink { .. })),
+        "the fault `limit_link` cannot be injected into real processes; use `framelog simulate`"
+    );
     prepare_directories(options)?;
     let server_count = size.servers + size.spare_servers;
     let (server_cpus, shard_cpus) = assign_cpus(size, server_count, &mut handle_event)?;
@@ -226,6 +232,7 @@ impl LocalLoad {
                 shard_index,
                 api_addresses: api_addresses.clone(),
                 api_key: api_key.to_owned(),
+                player_network: options.player_network,
                 record_directory: options.record_directory.clone(),
                 output_path: directory.get_path().join(format!("shard-{shard_index}.json")),
             };

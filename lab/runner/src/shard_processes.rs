@@ -9,8 +9,10 @@ use std::process::{Command, Stdio};
 use std::sync::{Arc, Mutex};
 
 use anyhow::{Context, Result, ensure};
+use rustix::process::Signal;
 
 use crate::child_process::ChildProcess;
+use crate::interruption::install_stop_handler;
 use crate::json_lines::{read_json_lines, write_json_line};
 use crate::{LoadProgress, ShardConfig, run_shard};
 
@@ -51,9 +53,13 @@ impl ShardProcesses {
         Ok(is_complete)
     }
 
-    /// Returns the CPU time of the shards whose exit has not been polled.
-    pub fn read_cpu_time_us(&self) -> u64 {
-        self.shards.iter().filter_map(|(child, _)| child.read_usage()).map(|usage| usage.cpu_time_us).sum()
+    /// Makes the shards write their records so far, and exit.
+    pub fn request_stop(&mut self) {
+        self.shards.iter_mut().for_each(|(child, _)| child.send_signal(Signal::USR1));
+    }
+
+    pub fn iter_process_ids(&self) -> impl Iterator<Item = u32> {
+        self.shards.iter().map(|(child, _)| child.get_pid())
     }
 
     pub fn get_progress(&self) -> LoadProgress {
@@ -64,6 +70,7 @@ impl ShardProcesses {
 
 /// Runs the shard that standard input describes, and reports its progress on standard output.
 pub fn run_child_shard() -> Result<()> {
+    install_stop_handler()?;
     let config: ShardConfig =
         read_json_lines(std::io::stdin().lock()).next().context("standard input has no configuration line")?;
     if config.region.is_some() {

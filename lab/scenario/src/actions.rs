@@ -41,6 +41,10 @@ pub enum ActionKind {
     },
     /// The source port changes.
     NatRebind,
+    SecondPath {
+        added_delay_us: i32,
+        drops_replies: bool,
+    },
     /// The old path delivers until `end_us`.
     NetworkSwitch {
         profile_index: usize,
@@ -215,6 +219,12 @@ fn expand_event(event: &ClientEvent, start_us: u64, stream: &mut RandomStream, a
             let kind = ActionKind::RouteChange { added_rtt_us: (added_rtt_ms.sample(stream) * 1e3) as i64 };
             let duration_us = duration_s.as_ref().map_or(u64::MAX, |duration_s| duration_s.sample_s_as_us(stream));
             actions.push(build_action(start_us, duration_us, kind));
+        }
+        ClientEventKind::SecondPath { added_delay_ms, blackhole_probability, duration_s } => {
+            let added_delay_us = (added_delay_ms.sample(stream) * 1e3) as i32;
+            let kind =
+                ActionKind::SecondPath { added_delay_us, drops_replies: stream.draw_bool(*blackhole_probability) };
+            actions.push(build_action(start_us, duration_s.sample_s_as_us(stream), kind));
         }
         ClientEventKind::SpectatorJoin {} => {}
     }

@@ -112,6 +112,15 @@ pub enum ClientEventKind {
         /// The change is permanent if omitted.
         duration_s: Option<Distribution>,
     },
+    /// Each datagram that crosses the uplink also arrives from a second address.
+    SecondPath {
+        /// A negative value makes the copies arrive first.
+        added_delay_ms: Distribution,
+        /// The chance that a client's second path drops all replies.
+        #[serde(default)]
+        blackhole_probability: f64,
+        duration_s: Distribution,
+    },
     SpectatorJoin {},
 }
 
@@ -123,6 +132,7 @@ impl ClientEventKind {
             Self::DownlinkOutage { .. } => "downlink_outage",
             Self::NatRebind {} => "nat_rebind",
             Self::RouteChange { .. } => "route_change",
+            Self::SecondPath { .. } => "second_path",
             Self::SpectatorJoin {} => "spectator_join",
         }
     }

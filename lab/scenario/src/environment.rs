@@ -127,6 +127,8 @@ pub struct Rooms {
     /// Points of (seconds after warm-up, arrival rate multiplier).
     pub load_curve: Vec<(f64, f64)>,
     pub probe_fraction: f64,
+    /// The share of rooms whose clients run no game. See [`Self::is_light`].
+    pub light_fraction: f64,
     pub join_spread_s: Distribution,
     pub no_show_probability: f64,
     pub quit_probability: f64,
@@ -140,6 +142,16 @@ pub struct Rooms {
     pub kick_probability: f64,
     /// Gives rooms the `snapshots` feature, and pads each serialized state to this size.
     pub snapshot_bytes: Option<u32>,
+}
+
+impl Rooms {
+    /// Returns whether the clients of `arrival` run no game. Probe rooms keep theirs if the two fractions leave room.
+    pub fn is_light(&self, arrival: &crate::RoomArrival) -> bool {
+        // Multiples of the golden ratio are evenly spread, also over the room indices of one shard.
+        let position = (arrival.room_index.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 11) as f64 / (1u64 << 53) as f64;
+        let is_exempt = arrival.is_probe && self.probe_fraction + self.light_fraction <= 1.0;
+        position + self.light_fraction >= 1.0 && !is_exempt
+    }
 }
 
 /// How a player's input changes.

@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Distribution;
+use crate::{Distribution, LinkLimit};
 
 /// Unknown fields are rejected by `kind`, which receives every field that is not named here.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -79,6 +79,9 @@ pub enum FaultKind {
         disk: DiskState,
         snapshot_age_s: Option<Distribution>,
     },
+    LimitLink {
+        link: LinkLimit,
+    },
     CpuThrottle {
         quota_ms: f64,
         period_ms: f64,
@@ -122,6 +125,7 @@ impl FaultKind {
             Self::MtuBlackhole { .. } => "mtu_blackhole",
             Self::SlowDisk { .. } => "slow_disk",
             Self::DiskError { .. } => "disk_error",
+            Self::LimitLink { .. } => "limit_link",
             Self::CpuThrottle { .. } => "cpu_throttle",
             Self::ClockStep { .. } => "clock_step",
             Self::AddServers {} => "add_servers",

@@ -13,6 +13,7 @@ mod pass;
 mod random;
 mod room_plan;
 mod scenario;
+mod simulated_machines;
 mod validation;
 
 pub use actions::{Action, ActionKind};
@@ -33,6 +34,7 @@ pub use pass::{METRIC_NAMES, Pass};
 pub use random::RandomStream;
 pub use room_plan::{ClientPlan, ClientRole, JOIN_TIMEOUT_MARGIN_US, Kick, Quit, RoomPlan};
 pub use scenario::{DRAIN_US, PROBE_PROFILE, SCHEMA_VERSION, Scenario, ScenarioError};
+pub use simulated_machines::{LinkLimit, SimulatedMachines};
 
 /// Converts seconds to microseconds. Negative values become 0.
 pub fn convert_s_to_us(seconds: f64) -> u64 {

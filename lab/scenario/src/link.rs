@@ -100,6 +100,17 @@ impl Link {
         self.channels.iter().map(|channel| channel.base_delay_us).sum()
     }
 
+    /// Returns a lower bound of the delay of every later packet in `direction`.
+    pub fn get_min_delay_us(&self, direction: Direction) -> u64 {
+        let index = direction as usize;
+        let later_delays = self.later_channels[index].iter().map(|(_, channel)| channel.base_delay_us);
+        let base_delay_us = later_delays.fold(self.channels[index].base_delay_us, u64::min);
+        self.overlays[index].iter().fold(base_delay_us, |delay_us, action| match action.kind {
+            ActionKind::RouteChange { added_rtt_us } => delay_us.saturating_add_signed(added_rtt_us.min(0) / 2),
+            _ => delay_us,
+        })
+    }
+
     /// Sends a UDP payload of `payload_bytes` at `now_us`. Returns `None` if it is lost.
     #[inline]
     pub fn transmit(&mut self, direction: Direction, now_us: u64, payload_bytes: usize) -> Option<Delivery> {

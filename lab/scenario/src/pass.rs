@@ -32,6 +32,7 @@ pub const METRIC_NAMES: &[&str] = &[
     "catch_up_max_ms",
     "resume_p99_ms",
     "resume_max_ms",
+    "latency_recovery_max_ms",
     "abort_notice_max_ms",
     "join_p99_ms",
     "refusal_p99_ms",

@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Behavior, ClientEvent, ClientSettings, Fault, Infrastructure, Noise, Pass, Profile, RandomStream, RoomClass, Rooms,
-    Size, SizeName, Sizes, convert_s_to_us,
+    SimulatedMachines, Size, SizeName, Sizes, convert_s_to_us,
 };
 
 pub const SCHEMA_VERSION: u32 = 1;
@@ -44,6 +44,8 @@ pub struct Scenario {
     pub infrastructure: Infrastructure,
     #[serde(default)]
     pub noise: Noise,
+    #[serde(default)]
+    pub simulated_machines: SimulatedMachines,
     #[serde(default)]
     pub client: ClientSettings,
     #[serde(default)]

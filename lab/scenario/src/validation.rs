@@ -7,8 +7,8 @@ use framelog_protocol::MAX_SEAT_COUNT;
 
 use crate::{
     ArrivalProcess, Behavior, BehaviorKind, ClientEvent, ClientEventKind, DiskState, Distribution, Fault, FaultKind,
-    FaultPeer, FaultTarget, PROBE_PROFILE, Pass, Profile, RoomClass, SCHEMA_VERSION, Scenario, ScenarioError, Selector,
-    Size,
+    FaultPeer, FaultTarget, LinkLimit, PROBE_PROFILE, Pass, Profile, RoomClass, SCHEMA_VERSION, Scenario,
+    ScenarioError, Selector, Size,
 };
 
 type Validation = Result<(), ScenarioError>;
@@ -91,7 +91,16 @@ impl Scenario {
         validate_size(&Table::new("size.single_machine"), &self.size.single_machine)?;
         self.size.cluster.iter().try_for_each(|size| validate_size(&Table::new("size.cluster"), size))?;
         self.validate_infrastructure()?;
-        for (name, source) in [("noise.pause", &self.noise.pause), ("noise.slow_sync", &self.noise.slow_sync)] {
+        let (table, machines) = (Table::new("simulated_machines"), &self.simulated_machines);
+        table.check_number("cpu_cost_factor", machines.cpu_cost_factor, 0.0..=1000.0)?;
+        table.check_number("room_capacity", machines.room_capacity.map(f64::from), 1.0..=MAX_NUMBER)?;
+        machines.link.iter().try_for_each(|link| validate_link(&Table::new("simulated_machines.link"), link))?;
+        for (name, source) in [
+            ("noise.pause", &self.noise.pause),
+            ("noise.slow_sync", &self.noise.slow_sync),
+            ("simulated_machines.thread_pause", &machines.thread_pause),
+            ("simulated_machines.link_pause", &machines.link_pause),
+        ] {
             let (table, Some(source)) = (Table::new(name), source) else { continue };
             table.check_interval("interval_s", &source.interval_s)?;
             table.check_duration("duration_ms", &source.duration_ms)?;
@@ -197,6 +206,7 @@ impl Scenario {
         }
         table.require("load_curve", rooms.load_curve.is_sorted_by_key(|point| point.0), "must be sorted by time")?;
         table.check_number("probe_fraction", rooms.probe_fraction, FRACTION)?;
+        table.check_number("light_fraction", rooms.light_fraction, FRACTION)?;
         if rooms.probe_fraction > 0.0 {
             self.check_profile_name(&table, "probe_fraction", PROBE_PROFILE)?;
         }
@@ -297,6 +307,11 @@ impl Scenario {
                 table.check_distribution("added_rtt_ms", added_rtt_ms, SIGNED)?;
                 table.check_duration("duration_s", duration_s)
             }
+            ClientEventKind::SecondPath { added_delay_ms, blackhole_probability, duration_s } => {
+                table.check_distribution("added_delay_ms", added_delay_ms, SIGNED)?;
+                table.check_number("blackhole_probability", *blackhole_probability, FRACTION)?;
+                table.check_duration("duration_s", duration_s)
+            }
             ClientEventKind::NatRebind {} | ClientEventKind::SpectatorJoin {} => Ok(()),
         }
     }
@@ -347,6 +362,7 @@ impl Scenario {
                 check_peer(peer).and(table.check_duration("delay_ms", delay_ms))
             }
             FaultKind::SlowDisk { fsync_ms } => table.check_duration("fsync_ms", fsync_ms),
+            FaultKind::LimitLink { link } => validate_link(&Table::new(format!("{}link", table.0)), link),
             FaultKind::CpuThrottle { quota_ms, period_ms } => {
                 table.check_number("period_ms", *period_ms, POSITIVE)?;
                 table.check_number("quota_ms", *quota_ms, POSITIVE)
@@ -369,6 +385,12 @@ impl Scenario {
             FaultKind::Pause { .. } | FaultKind::AddServers {} | FaultKind::AuxiliaryOutage {} => Ok(()),
         }
     }
+}
+
+fn validate_link(table: &Table, link: &LinkLimit) -> Validation {
+    table.check_number("packets_per_s", link.packets_per_s, 1.0..=MAX_NUMBER)?;
+    table.check_number("mbit_s", link.mbit_s, POSITIVE)?;
+    table.check_number("queue_ms", link.queue_ms, NON_NEGATIVE)
 }
 
 fn validate_size(table: &Table, size: &Size) -> Validation {

@@ -141,3 +141,16 @@ fn link_follows_scripted_actions_and_probe_rooms_have_no_behaviors() {
     });
     assert_eq!(delays_us, [[Some(0); 2], [Some(20_000); 2], [Some(20_000), None], [Some(20_000); 2], [Some(0); 2]]);
 }
+
+#[test]
+fn light_fraction_selects_its_share_of_rooms_and_spares_probe_rooms_if_it_can() {
+    for (probe_fraction, light_fraction) in [(0.0, 0.0), (0.0, 0.5), (1.0, 0.95), (1.0, 1.0), (0.04, 0.95)] {
+        let options = format!("probe_fraction = {probe_fraction}, light_fraction = {light_fraction}");
+        let (scenario, plans) = create_plans(&options, "");
+        let light_plans = Vec::from_iter(plans.iter().filter(|plan| scenario.rooms.is_light(&plan.arrival)));
+        let share = light_plans.len() as f64 / plans.len() as f64;
+        let tolerance = if light_fraction % 1.0 == 0.0 { 0.0 } else { 0.06 };
+        assert!((share - light_fraction).abs() <= tolerance, "{options}: the share is {share}");
+        assert_eq!(light_plans.iter().any(|plan| plan.arrival.is_probe), probe_fraction == 1.0, "{options}");
+    }
+}

@@ -37,6 +37,8 @@ impl Coverage {
         self.add_count("node.false_suspicions", node.false_suspicion_total);
         self.add_count("node.leadership_transfers", node.leadership_transfer_total);
         self.add_count("node.deferred_deliveries", node.deferred_delivery_total);
+        self.add_count("node.buffered_appends", node.buffered_append_total);
+        self.add_count("room.grouped_frames", room.grouped_frame_total);
         self.add_count("node.replacements", node.replacement_total);
         self.add_count("room.created", metrics.cluster.created_room_total);
         self.add_count("room.frames", room.sequenced_frame_total);

@@ -7,8 +7,8 @@ use std::collections::BTreeMap;
 
 use framelog_node::Node;
 use framelog_population::Population;
-use framelog_protocol::{Entry, History, MemberId, NodeId, RoomId};
-use framelog_replication::{Ballot, Log, Replica};
+use framelog_protocol::{History, MemberId, NodeId, RoomId, extend_chain_hash};
+use framelog_replication::{AppendBuffer, Ballot, Log, Replica};
 use rustc_hash::FxHashMap;
 
 use crate::coverage::Coverage;
@@ -42,10 +42,38 @@ struct ObservedReplica {
     log_length: u32,
 }
 
+/// A replica, with the entries that its node has acknowledged on the dense path and not yet applied to it.
+#[derive(Clone, Copy)]
+struct BufferedReplica<'a> {
+    replica: &'a Replica,
+    buffer: Option<&'a AppendBuffer>,
+}
+
+impl BufferedReplica<'_> {
+    fn get_commit_length(self) -> u32 {
+        self.buffer.map_or(self.replica.get_commit_length(), AppendBuffer::get_commit_length)
+    }
+
+    fn get_length(self) -> u32 {
+        self.replica.get_log().get_length() + self.buffer.map_or(0, |buffer| buffer.iter_payloads().count() as u32)
+    }
+
+    /// Like [`Log::get_hash`].
+    fn get_hash(self, length: u32) -> Option<u64> {
+        let log = self.replica.get_log();
+        let Some(index) = length.checked_sub(log.get_length() + 1) else { return log.get_hash(length) };
+        let mut hashes = self.buffer?.iter_payloads().scan(log.get_hash(log.get_length())?, |hash, payload| {
+            *hash = extend_chain_hash(*hash, payload);
+            Some(*hash)
+        });
+        hashes.nth(index as usize)
+    }
+}
+
 impl ObservedReplica {
     #[inline]
-    fn new(replica: &Replica, history: Option<&History>) -> Self {
-        let (commit_length, log) = (replica.get_commit_length(), replica.get_log());
+    fn new(buffered: BufferedReplica, history: Option<&History>) -> Self {
+        let (replica, commit_length) = (buffered.replica, buffered.get_commit_length());
         Self {
             phase: ReplicaPhase {
                 ballot: replica.get_ballot(),
@@ -54,8 +82,8 @@ impl ObservedReplica {
                 is_changing_membership: replica.is_leader() && replica.is_changing_membership(),
                 has_ended: history.is_some_and(History::has_ended),
             },
-            commit: (commit_length, log.get_hash(commit_length).unwrap_or(0)),
-            log_length: log.get_length(),
+            commit: (commit_length, buffered.get_hash(commit_length).unwrap_or(0)),
+            log_length: buffered.get_length(),
         }
     }
 }
@@ -81,9 +109,7 @@ pub(crate) struct ObservedRoom {
     pub servers: Vec<usize>,
     /// One bit for each server that a replica has ever named as a member, or that has held one.
     pub involved_servers: u64,
-    /// From entry 0 of any replica, committed or not.
-    pub idempotency_hash: Option<u128>,
-    /// When a replica first had entry 0.
+    /// When the first replica was observed.
     pub created_us: u64,
     /// A client has had a token for the room.
     pub has_had_client: bool,
@@ -112,14 +138,16 @@ impl ObservedRoom {
         self.durable_servers.get(&chain_hash).is_some_and(|servers| servers >> server & 1 == 1)
     }
 
-    /// Checks the entries that `replica` has committed beyond `checked_length`.
-    fn check_commit(&mut self, replica: &Replica, checked_length: u32) -> Result<(), String> {
-        let (commit_length, known_length) = (replica.get_commit_length(), self.committed_hashes.len() as u32);
+    /// Checks the entries that `buffered` has committed beyond `checked_length`.
+    fn check_commit(&mut self, buffered: BufferedReplica, checked_length: u32) -> Result<(), String> {
+        let replica = buffered.replica;
+        let (commit_length, known_length) = (buffered.get_commit_length(), self.committed_hashes.len() as u32);
         // Chain hashes are equal only if the prefixes are, so the last of the known entries stands for all of them.
         for length in known_length.min(commit_length).max(1)..=commit_length {
-            let hash = self.get_hash(replica.get_log(), length).ok_or_else(|| {
-                format!("committed length {length} is in neither the tail nor a committed checkpoint")
-            })?;
+            let hash =
+                self.get_hash(replica.get_log(), length).or_else(|| buffered.get_hash(length)).ok_or_else(|| {
+                    format!("committed length {length} is in neither the tail nor a committed checkpoint")
+                })?;
             if length > known_length {
                 let server_count = self.durable_servers.get(&hash).map_or(0, |servers| servers.count_ones());
                 if server_count < 2 {
@@ -185,8 +213,8 @@ impl Invariants {
             self.record_write(member_id, node, sequence);
         }
         let mut replicas = std::mem::take(&mut self.get_node(member_id).replicas);
-        for (room_id, room) in node.get_rooms() {
-            let (replica, history) = (room.get_replica(), room.get_history());
+        for (room_id, room, buffer) in node.get_rooms_with_buffers() {
+            let (replica, history) = (BufferedReplica { replica: room.get_replica(), buffer }, room.get_history());
             let current = ObservedReplica::new(replica, history);
             if replicas.get(&room_id) == Some(&current) {
                 continue;
@@ -235,10 +263,11 @@ impl Invariants {
         let server = member_id.node_id.server_id.0 as usize;
         let ObservedNode { pending_hashes, .. } =
             self.nodes.get_mut(&member_id.node_id).expect("the node is registered");
-        for (room_id, room) in node.get_rooms() {
-            let (observed, log) = (self.rooms.entry(room_id).or_default(), room.get_replica().get_log());
-            let hashes =
-                (log.get_tail_start().max(1)..=log.get_length()).rev().filter_map(|length| log.get_hash(length));
+        for (room_id, room, buffer) in node.get_rooms_with_buffers() {
+            let (observed, replica) = (self.rooms.entry(room_id).or_default(), room.get_replica());
+            let buffered = BufferedReplica { replica, buffer };
+            let lengths = replica.get_log().get_tail_start().max(1)..=buffered.get_length();
+            let hashes = lengths.rev().filter_map(|length| buffered.get_hash(length));
             for hash in hashes.take_while(|hash| !observed.is_durable_on(*hash, server)) {
                 if pending_hashes.iter().rev().any(|pending| (pending.1, pending.2) == (room_id, hash)) {
                     break;
@@ -253,18 +282,13 @@ impl Invariants {
         now_us: u64,
         member_id: MemberId,
         room_id: RoomId,
-        replica: &Replica,
+        buffered: BufferedReplica,
         history: Option<&History>,
         (previous, current): (ObservedReplica, ObservedReplica),
     ) -> Result<(), String> {
-        let room = self.rooms.entry(room_id).or_default();
-        let (commit_length, log) = (replica.get_commit_length(), replica.get_log());
-        if room.idempotency_hash.is_none()
-            && log.get_tail_start() == 0
-            && let Some(Ok(Entry::Created(creation))) = log.get_payloads(0, log.get_length()).next().map(Entry::decode)
-        {
-            (room.idempotency_hash, room.created_us) = (Some(creation.idempotency_hash), now_us);
-        }
+        let room =
+            self.rooms.entry(room_id).or_insert_with(|| ObservedRoom { created_us: now_us, ..Default::default() });
+        let (replica, commit_length) = (buffered.replica, buffered.get_commit_length());
         if current.phase != previous.phase || current.commit != previous.commit {
             let member_ids = replica.get_members().map(|member| member.id).chain([member_id]);
             room.involved_servers |= member_ids.fold(0, |servers, id| servers | 1 << id.node_id.server_id.0);
@@ -283,9 +307,9 @@ impl Invariants {
         self.coverage.add_count("log.truncations", (current.log_length < previous.log_length).into());
         self.coverage.add_count("log.commit_length_decreases", (commit_length < previous.commit.0).into());
         if current.commit != previous.commit {
-            room.check_commit(replica, previous.commit.0)?;
+            room.check_commit(buffered, previous.commit.0)?;
             if let Some(history) = history {
-                if log.get_hash(history.get_length()) != Some(history.get_hash())
+                if buffered.get_hash(history.get_length()) != Some(history.get_hash())
                     || history.get_length() > commit_length
                 {
                     return Err(format!("the {} applied entries are not the committed ones", history.get_length()));

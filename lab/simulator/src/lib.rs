@@ -15,6 +15,7 @@ mod load_shard;
 mod network;
 mod node_thread;
 mod parallel;
+mod pauses;
 mod scenario_run;
 mod seed;
 mod server;

@@ -8,7 +8,7 @@ use framelog_protocol::prefetch;
 use framelog_scenario::RandomStream;
 use rustc_hash::FxHashMap;
 
-use crate::address::{Owner, expect_ipv4, get_client_ip, get_owner, route_to_client, route_to_dual_stack_server};
+use crate::address::{Owner, expect_ipv4, get_client_ip, route_to_client, route_to_dual_stack_server};
 use crate::network::{Datagram, Endpoint, Message, Network};
 use crate::trace::set_trace_context;
 
@@ -162,8 +162,8 @@ impl PopulationIo for ShardIo<'_> {
 
     fn send_datagram(&mut self, socket_id: SocketId, destination: SocketAddr, payload: &[u8]) {
         let Some((source, destination)) = self.sockets.find_route(socket_id, destination) else { return };
-        let message = Message::Datagram(Datagram { source, destination, payload: payload.into() });
-        self.sockets.endpoint.send_message(self.network, self.now_us, 0, get_owner(destination), message);
+        let datagram = Datagram { source, destination, payload: payload.into() };
+        self.sockets.endpoint.send_datagram(self.network, self.now_us, 0, datagram);
     }
 
     fn send_api_request(&mut self, request_id: u64, request: ApiRequest) {

@@ -13,10 +13,12 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use framelog_cluster::{ApiRequest, ApiResponse};
-use framelog_scenario::{IP_UDP_HEADER_BYTES, Infrastructure, RandomStream, convert_ms_to_us};
+use framelog_scenario::{
+    IP_UDP_HEADER_BYTES, Infrastructure, RandomStream, Scenario, SimulatedMachines, Size, convert_ms_to_us,
+};
 use smallvec::SmallVec;
 
-use crate::address::Owner;
+use crate::address::{Owner, get_owner};
 
 /// The shortest delay between two machines, whatever the scenario says.
 const MIN_LOOKAHEAD_US: u64 = 50;
@@ -70,6 +72,8 @@ pub(crate) enum Message {
     Datagram(Datagram),
     /// A datagram that has passed the recipient's inbound impairments.
     FilteredDatagram(Datagram),
+    /// A datagram that crosses the recipient's link on its way to or from a player on that machine.
+    ForwardedDatagram(Datagram),
     ApiRequest(Box<(ApiCaller, ApiRequest)>),
     /// `None` is a refused connection.
     ApiResponse(Box<(u64, Option<ApiResponse>)>),
@@ -118,11 +122,15 @@ pub(crate) struct Network {
     pub server_count: usize,
     pub lookahead_us: u64,
     pub infrastructure: Infrastructure,
+    pub machines: SimulatedMachines,
     path_stream: RandomStream,
+    /// The servers whose machines run the shards in turn, or 0 if the players are remote.
+    player_machine_count: usize,
 }
 
 impl Network {
-    pub fn new(infrastructure: &Infrastructure, server_count: usize, shard_count: usize, stream: RandomStream) -> Self {
+    pub fn new(scenario: &Scenario, size: &Size, server_count: usize, shard_count: usize) -> Self {
+        let (infrastructure, machines) = (&scenario.infrastructure, &scenario.simulated_machines);
         let round_trips_ms = [
             (server_count > infrastructure.zones).then_some(&infrastructure.intra_zone_rtt_ms),
             (infrastructure.zones > 1).then_some(&infrastructure.inter_zone_rtt_ms),
@@ -134,7 +142,17 @@ impl Network {
             server_count,
             lookahead_us: shortest_us.min().unwrap_or(0).clamp(MIN_LOOKAHEAD_US, MAX_LOOKAHEAD_US),
             infrastructure: infrastructure.clone(),
-            path_stream: stream,
+            machines: machines.clone(),
+            path_stream: scenario.derive_stream("server_paths", 0),
+            player_machine_count: if machines.colocated_players { size.servers } else { 0 },
+        }
+    }
+
+    /// Returns the server on whose machine `owner` runs.
+    pub fn find_machine(&self, owner: Owner) -> Option<usize> {
+        match owner {
+            Owner::Server(server) => Some(server),
+            Owner::Shard(shard) => shard.checked_rem(self.player_machine_count),
         }
     }
 
@@ -213,6 +231,18 @@ impl Endpoint {
         if arrival_us < mailbox.earliest_us.load(Relaxed) {
             mailbox.earliest_us.store(arrival_us, Relaxed);
         }
+    }
+
+    /// Sends `datagram` to its destination, or to the machine of a colocated player if it has to cross that one's link.
+    pub fn send_datagram(&mut self, network: &Network, now_us: u64, delay_us: u64, datagram: Datagram) {
+        let (sender, recipient) = (get_owner(datagram.source), get_owner(datagram.destination));
+        let (player, server) =
+            if matches!(sender, Owner::Shard(_)) { (sender, recipient) } else { (recipient, sender) };
+        let (recipient, message) = match (player, network.find_machine(player).map(Owner::Server)) {
+            (Owner::Shard(_), Some(machine)) if machine != server => (machine, Message::ForwardedDatagram(datagram)),
+            _ => (recipient, Message::Datagram(datagram)),
+        };
+        self.send_message(network, now_us, delay_us, recipient, message);
     }
 
     pub fn get_next_arrival_us(&self, network: &Network) -> u64 {

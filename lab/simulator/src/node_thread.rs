@@ -47,6 +47,8 @@ pub(crate) struct NodeThread {
     pub wake_us: u64,
     /// The earliest start of the next half of a turn.
     pub busy_until_us: u64,
+    /// `wake_us` is the end of a sleep that no datagram or request shortens.
+    is_waiting_for_sync: bool,
     /// Set once the node's loop has ended. Other threads of the process may still run.
     pub exit: Option<Exit>,
     driver: Driver,
@@ -67,6 +69,7 @@ impl NodeThread {
             file_job_latency_us: FILE_JOB_LATENCY_US,
             wake_us: 0,
             busy_until_us: 0,
+            is_waiting_for_sync: false,
             exit: None,
             driver: Driver::default(),
             is_in_turn: false,
@@ -88,11 +91,17 @@ impl NodeThread {
         NodeFiles { file_system: self.file_system.copy_files() }
     }
 
+    pub fn wake_for_input(&mut self, now_us: u64) {
+        if !self.is_waiting_for_sync {
+            self.wake_us = self.wake_us.min(now_us);
+        }
+    }
+
     /// Queues a datagram on a socket. Returns false if the socket's buffer of `buffer_bytes` is full.
     pub fn queue_datagram(&mut self, now_us: u64, kind: SocketKind, datagram: Datagram, buffer_bytes: usize) -> bool {
         let is_queued = self.io.get_socket_mut(kind).push_datagram(datagram, buffer_bytes);
         if is_queued {
-            self.wake_us = self.wake_us.min(now_us);
+            self.wake_for_input(now_us);
         }
         is_queued
     }
@@ -100,13 +109,13 @@ impl NodeThread {
     pub fn queue_api_request(&mut self, now_us: u64, request_id: u64, caller: ApiCaller, request: ApiRequest) {
         self.io.api_callers.insert(request_id, caller);
         self.io.api_requests.push_back((request_id, request));
-        self.wake_us = self.wake_us.min(now_us);
+        self.wake_for_input(now_us);
     }
 
     /// The drain has no timeout, because the fault plan kills a process that takes too long.
     pub fn begin_drain(&mut self, clock: Clock, now_us: u64) {
         self.driver.begin_drain(self.io.read_clock(clock, now_us), &mut self.node, u64::MAX);
-        self.wake_us = self.wake_us.min(now_us);
+        self.wake_for_input(now_us);
     }
 
     /// Notes that the thread's batches up to `sequence` are durable.
@@ -135,9 +144,11 @@ impl NodeThread {
         let next_turn = next_turn.expect("a simulated socket does not fail");
         let earliest_local_us = self.turn_start_local_us + min_turn_interval_us;
         let get_start_us = |local_us: u64| end_us.max(clock.get_virtual_time_us(local_us.max(earliest_local_us)));
+        self.is_waiting_for_sync = matches!(next_turn, Some(NextTurn::OnSync { .. }));
         (self.wake_us, self.busy_until_us) = match next_turn {
             None | Some(NextTurn::Now) => (now_us, end_us),
             Some(NextTurn::At(local_us)) => (now_us, get_start_us(local_us)),
+            Some(NextTurn::OnSync { deadline_us }) => (get_start_us(deadline_us), get_start_us(0)),
             Some(NextTurn::OnEvent { deadline_us }) => {
                 (self.io.get_next_event_us(now_us).min(clock.get_virtual_time_us(deadline_us)), get_start_us(0))
             }

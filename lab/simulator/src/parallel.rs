@@ -2,7 +2,7 @@
 //!
 //! No thread coordinates. Whichever finishes the last actor of a window opens the next one, so a thread that the kernel
 //! has preempted delays the others only if it holds an actor. Each thread first runs the actors of its own group, whose
-//! state is in its core's cache, and then those that other threads have not reached. See journal/simulator.md.
+//! state is in its core's cache, and then those that other threads have not reached. See journal/testing/simulator.md.
 
 mod window_signal;
 

@@ -39,10 +39,12 @@ pub struct RunOptions {
     pub key_rings: Vec<KeyRing>,
     /// The capacity of each thread. By default it suffices for the scenario.
     pub room_capacity: Option<u32>,
-    /// The servers' option of that name. It does not move the simulated players.
+    /// Sets the servers' option of that name even if the scenario's players are remote.
     pub has_colocated_players: bool,
     /// Servers have an address of each family, and some clients' networks reach only one.
     pub is_dual_stack: bool,
+    /// See [`Node::force_dense_path`].
+    pub forced_dense_path: Option<bool>,
 }
 
 pub struct RunOutcome {
@@ -61,9 +63,11 @@ pub fn run_scenario(
     let size = scenario.get_size(options.size_name);
     let thread_count = size.cores_per_server.unwrap_or(1);
     let mut settings = ServerSettings { measures_host_time: true, ..create_settings(&size, thread_count) };
-    settings.room_capacity = options.room_capacity.unwrap_or(settings.room_capacity);
-    settings.has_colocated_players = options.has_colocated_players;
+    settings.room_capacity =
+        options.room_capacity.or(scenario.simulated_machines.room_capacity).unwrap_or(settings.room_capacity);
+    settings.has_colocated_players = options.has_colocated_players || scenario.simulated_machines.colocated_players;
     settings.is_dual_stack = options.is_dual_stack;
+    settings.forced_dense_path = options.forced_dense_path;
     if !options.key_rings.is_empty() {
         settings.key_rings.clone_from(&options.key_rings);
     }
@@ -102,7 +106,10 @@ fn run_phases(simulation: &mut Simulation, mut report_progress: impl FnMut(u64, 
             |simulation: &Simulation| simulation.shards.iter().all(|shard| shard.population.is_finished());
         while simulation.now_us < end_us && simulation.get_violation().is_none() && !is_finished(simulation) {
             simulation.run_until(end_us.min(simulation.now_us + PROGRESS_INTERVAL_US));
-            simulation.servers.iter_mut().for_each(|server| server.usage.record_load(&mut server.threads));
+            simulation
+                .servers
+                .iter_mut()
+                .for_each(|server| server.usage.record_load(&mut server.threads, &server.link));
             let room_counts = simulation.shards.iter().map(|shard| shard.population.get_progress().live_room_count);
             report_progress(simulation.now_us, room_counts.sum());
         }

@@ -6,17 +6,19 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
-use framelog_population::{Population, PopulationConfig};
+use framelog_population::{Population, PopulationConfig, RoomRequest};
+use framelog_protocol::{LeaderPreference, ServerId};
 use framelog_record::{Recorder, Report, ServerRecord, ShardResult, Timeline, write_run_files};
-use framelog_scenario::{FaultAction, FaultPlan, RestartDisk, Scenario, ServerAction, Size};
+use framelog_scenario::{Arrivals, FaultAction, FaultPlan, NoiseSource, RestartDisk, Scenario, ServerAction, Size};
 use rayon::prelude::*;
 
-use crate::address::{MAX_SHARD_COUNT, MAX_THREAD_COUNT, get_advertised_address};
+use crate::address::{MAX_SHARD_COUNT, MAX_THREAD_COUNT, Owner, get_advertised_address};
 use crate::coverage::Coverage;
 use crate::invariants::{Invariants, MAX_CHECKED_SERVER_COUNT};
 use crate::load_shard::LoadShard;
 use crate::network::Network;
 use crate::parallel::run_windows;
+use crate::pauses::Pauses;
 use crate::seed::Backend;
 use crate::server::{Server, ServerSettings};
 use crate::trace::set_trace_context;
@@ -69,9 +71,10 @@ impl Simulation {
         settings: ServerSettings,
         record_directory: Option<&Path>,
     ) -> io::Result<Self> {
-        let shard_count = choose_shard_count(size.rooms);
-        let path_stream = scenario.derive_stream("server_paths", 0);
-        let network = Network::new(&scenario.infrastructure, thread_counts.len(), shard_count, path_stream);
+        let shard_divisor = if scenario.simulated_machines.colocated_players { size.servers } else { 1 };
+        let shard_count = choose_shard_count(size.rooms).next_multiple_of(shard_divisor).min(MAX_SHARD_COUNT);
+        let network = Network::new(&scenario, &size, thread_counts.len(), shard_count);
+        let is_checked = size.rooms <= MAX_CHECKED_ROOM_COUNT && thread_counts.len() <= MAX_CHECKED_SERVER_COUNT;
         let settings = Arc::new(settings);
         let (mut servers, mut server_records) = (Vec::new(), Vec::new());
         for (index, thread_count) in thread_counts.iter().map(|count| MAX_THREAD_COUNT.min(*count)).enumerate() {
@@ -96,13 +99,21 @@ impl Simulation {
                 None => Recorder::new(&scenario),
             };
             let stream = scenario.derive_stream("api_servers", shard_index as u64);
-            Ok(LoadShard::new(shard_index, Population::new(config, recorder), &network, stream, settings.is_dual_stack))
+            let population = match network.find_machine(Owner::Shard(shard_index)) {
+                None => Population::new(config, recorder),
+                Some(server) => {
+                    let leader_preference = Some(LeaderPreference::Server(ServerId(server as u32)));
+                    let arrivals = Arrivals::new(&scenario, &size).select_shard(shard_index, shard_count);
+                    let rooms = arrivals.into_iter().map(|arrival| RoomRequest { arrival, leader_preference });
+                    Population::with_rooms(config, recorder, rooms.collect())
+                }
+            };
+            Ok(LoadShard::new(shard_index, population, &network, stream, settings.is_dual_stack))
         };
         let shards = (0..shard_count).map(create_shard).collect::<io::Result<_>>()?;
         for server in &mut servers[..size.servers] {
             server.execute_action(&network, 0, ServerAction::Start { disk: RestartDisk::default() });
         }
-        let is_checked = size.rooms <= MAX_CHECKED_ROOM_COUNT && servers.len() <= MAX_CHECKED_SERVER_COUNT;
         let datagrams_per_s =
             size.rooms * DATAGRAMS_PER_ROOM_PER_S + thread_counts.iter().sum::<usize>() * HEARTBEATS_PER_NODE_PER_S;
         Ok(Self {
@@ -139,9 +150,28 @@ impl Simulation {
         run_for(self, settle_us);
         let origin_us = std::mem::take(&mut self.now_us);
         self.network.move_origin(origin_us);
+        self.draw_pauses();
         self.servers.iter_mut().for_each(|server| server.move_origin(origin_us));
         self.shards = shards;
         tracing::info!("BOOTED; virtual time restarts at 0");
+    }
+
+    fn draw_pauses(&mut self) {
+        let (machines, end_us) = (&self.scenario.simulated_machines, self.scenario.get_measurement_end_us());
+        for server in &mut self.servers {
+            let stream = self.scenario.derive_stream("machine_pauses", server.index as u64);
+            let draw = |source: &Option<NoiseSource>, index| {
+                Pauses(
+                    source
+                        .iter()
+                        .flat_map(|source| source.draw_events_us(stream.derive_index(index), end_us))
+                        .collect(),
+                )
+            };
+            server.link.pauses = draw(&machines.link_pause, 0);
+            (server.thread_pauses.iter_mut().zip(1..))
+                .for_each(|(pauses, index)| *pauses = draw(&machines.thread_pause, index));
+        }
     }
 
     /// Runs until `end_us`, or until the invariants have a violation or a transition to report.
@@ -238,12 +268,16 @@ impl Simulation {
         let harness_failures = Vec::from_iter(self.get_violation().map(str::to_owned));
         let false_suspicion_count = Some(self.get_coverage().get_count("node.false_suspicions"));
         let Self { scenario, size, now_us, shards, .. } = self;
-        let timeline = Timeline {
+        let mut timeline = Timeline {
             harness_failures,
             false_suspicion_count,
             majority_times_us: self.majority_times_us,
             ..Timeline::from_fault_plan(&self.plan, self.server_records)
         };
+        for server in &self.servers {
+            let pauses = server.thread_pauses.iter().chain([&server.link.pauses]);
+            timeline.noise.extend(pauses.flat_map(|pauses| pauses.iter_events(server.index)));
+        }
         if let Some(directory) = record_directory {
             write_run_files(directory, &scenario, &size, &timeline, shards.len()).map_err(io::Error::other)?;
         }

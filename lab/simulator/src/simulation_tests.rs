@@ -10,6 +10,7 @@ mod readiness;
 mod redirects;
 mod relays;
 mod rival_coordinators;
+mod stopped_group;
 mod storage;
 mod stuck_drains;
 mod zones;
@@ -38,6 +39,27 @@ fn start_edited_cluster(
     room_class: &str,
     edit: impl FnOnce(&mut Scenario),
 ) -> Simulation {
+    start_configured_cluster(server_count, room_count, room_class, |scenario, _| edit(scenario))
+}
+
+/// Like [`start_cluster`], with servers that keep results for `retention_s`.
+fn start_cluster_with_retention(
+    server_count: usize,
+    room_count: usize,
+    room_class: &str,
+    retention_s: u32,
+) -> Simulation {
+    start_configured_cluster(server_count, room_count, room_class, |_, settings| {
+        settings.replay_retention_s = retention_s
+    })
+}
+
+fn start_configured_cluster(
+    server_count: usize,
+    room_count: usize,
+    room_class: &str,
+    edit: impl FnOnce(&mut Scenario, &mut ServerSettings),
+) -> Simulation {
     let text = format!(
         r#"
         schema_version = 1
@@ -53,10 +75,9 @@ fn start_edited_cluster(
         profiles.probe.base_rtt_ms = 20
         "#
     );
-    let mut scenario = Scenario::parse(&text).unwrap();
-    edit(&mut scenario);
-    let scenario = Arc::new(scenario);
-    let (size, settings) = (scenario.size.single_machine, ServerSettings::new(server_count));
+    let (mut scenario, mut settings) = (Scenario::parse(&text).unwrap(), ServerSettings::new(server_count));
+    edit(&mut scenario, &mut settings);
+    let (size, scenario) = (scenario.size.single_machine, Arc::new(scenario));
     let mut simulation = Simulation::new(scenario, size, &vec![1; server_count + 1], settings, None).unwrap();
     simulation.boot_cluster(SECOND_US);
     simulation

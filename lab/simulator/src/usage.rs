@@ -6,6 +6,7 @@ use serde::Serialize;
 
 use crate::address::SocketKind;
 use crate::node_thread::NodeThread;
+use crate::server::ServerLink;
 
 /// Totals of one socket. Bytes include the IP and UDP headers.
 #[derive(Clone, Copy, Debug, Default)]
@@ -33,6 +34,8 @@ pub(crate) struct ServerUsage {
     pub client: Traffic,
     pub peer: Traffic,
     pub overflow_count: u64,
+    link_packet_count: u64,
+    link_drop_count: u64,
     pub wal_byte_count: u64,
     pub model_cpu_time_us: u64,
     pub host_time_ns: u64,
@@ -42,7 +45,8 @@ pub(crate) struct ServerUsage {
 }
 
 impl ServerUsage {
-    pub fn record_load(&mut self, threads: &mut [NodeThread]) {
+    pub fn record_load(&mut self, threads: &mut [NodeThread], link: &ServerLink) {
+        (self.link_packet_count, self.link_drop_count) = (link.queued_count, link.dropped_count);
         for NodeThread { node, .. } in threads {
             let replica_count = node.get_rooms().filter(|(_, room)| room.get_ended_us().is_none()).count();
             self.peak_replica_count = self.peak_replica_count.max(replica_count);
@@ -70,6 +74,9 @@ pub struct ServerFigures {
     pub wal_bytes_per_s: f64,
     /// Datagrams that found a socket buffer full.
     pub dropped_datagrams_per_s: f64,
+    /// Offered to the machine's link in both directions, and dropped by its queues.
+    pub link_packets_per_s: f64,
+    pub link_drops_per_s: f64,
     pub led_room_count: usize,
     pub replica_count: usize,
     /// The highest values of any thread, sampled ten times a second.
@@ -97,6 +104,8 @@ impl ServerFigures {
             peer_bytes_per_s: get_rate(|usage| usage.peer.byte_count),
             wal_bytes_per_s: get_rate(|usage| usage.wal_byte_count),
             dropped_datagrams_per_s: get_rate(|usage| usage.overflow_count),
+            link_packets_per_s: get_rate(|usage| usage.link_packet_count),
+            link_drops_per_s: get_rate(|usage| usage.link_drop_count),
             peak_replica_count: end.peak_replica_count,
             peak_utilization: end.peak_utilization,
             drain_s: (end.longest_drain_us > 0).then(|| end.longest_drain_us as f64 / 1e6),
@@ -112,7 +121,7 @@ pub struct ServerTable(pub Vec<ServerFigures>);
 impl fmt::Display for ServerTable {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         type Column = (&'static str, fn(&ServerFigures) -> Option<f64>);
-        const COLUMNS: [Column; 15] = [
+        const COLUMNS: [Column; 17] = [
             ("CPU %, cost model", |server| Some(server.model_cpu_share * 100.0)),
             ("CPU %, host time", |server| Some(server.host_cpu_share * 100.0)),
             ("client datagrams/s", |server| Some(server.client_datagrams_per_s)),
@@ -120,6 +129,8 @@ impl fmt::Display for ServerTable {
             ("peer KiB/s", |server| Some(server.peer_bytes_per_s / 1024.0)),
             ("WAL KiB/s", |server| Some(server.wal_bytes_per_s / 1024.0)),
             ("dropped datagrams/s", |server| Some(server.dropped_datagrams_per_s)),
+            ("link packets/s", |server| Some(server.link_packets_per_s)),
+            ("link drops/s", |server| Some(server.link_drops_per_s)),
             ("led rooms", |server| Some(server.led_room_count as f64)),
             ("replicas", |server| Some(server.replica_count as f64)),
             ("peak replicas", |server| Some(server.peak_replica_count as f64)),

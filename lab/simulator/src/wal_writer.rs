@@ -14,30 +14,43 @@ pub(crate) struct WalWriter {
     wal: SharedWal,
     /// When the sync in progress completes.
     pub completion_us: Option<u64>,
+    is_sync_requested: bool,
+    /// On the server's clock.
+    last_request_us: u64,
 }
 
 impl WalWriter {
     /// Restores the nodes of `threads` from the WAL, which is among the first thread's files. It panics if that cannot be
     /// opened, because no fault may have that effect.
-    pub fn open(threads: &mut [NodeThread], memory: &mut HostMemory, segment_bytes: usize) -> Self {
+    pub fn open(threads: &mut [NodeThread], segment_bytes: usize) -> Self {
         let (file_system, node_id) = (Arc::new(threads[0].file_system.clone()), threads[0].member.id.node_id);
         let (wal, report) = SharedWal::open(file_system, WAL_DIRECTORY.as_ref(), segment_bytes, |batch| {
             threads[usize::from(batch.thread_index)].node.restore_batch(batch.sequence, batch.bytes)
         })
         .unwrap_or_else(|error| panic!("node {node_id} cannot open its WAL: {error}"));
-        let proofs = memory.start_server(&Vec::from_iter(threads.iter().map(|thread| thread.node.get_restored_log())));
-        tracing::info!(?report, ?proofs, "replayed the WAL");
-        threads.iter_mut().zip(proofs).for_each(|(thread, proof)| thread.node.set_disk_proof(proof));
-        Self { wal, completion_us: None }
+        tracing::info!(?report, "replayed the WAL");
+        Self { wal, completion_us: None, is_sync_requested: false, last_request_us: 0 }
     }
 
-    /// If the disk is idle, writes the submitted batches, whose sync then completes at `get_completion_us()`.
+    /// Requests a sync unless the latest request is less than `interval_us` old. Returns whether that wakes the writer.
+    pub fn request_sync(&mut self, local_us: u64, interval_us: u64) -> bool {
+        if local_us.saturating_sub(self.last_request_us) < interval_us {
+            return false;
+        }
+        self.last_request_us = local_us;
+        !std::mem::replace(&mut self.is_sync_requested, true) && self.completion_us.is_none()
+    }
+
+    /// If the disk is idle and a sync is requested, writes the submitted batches, whose sync then completes at `get_completion_us()`.
     pub fn start_sync(
         &mut self,
         threads: &mut [NodeThread],
         get_completion_us: impl FnOnce() -> u64,
     ) -> io::Result<()> {
-        if self.completion_us.is_some() || threads.iter().all(|thread| thread.io.submitted_batches.is_empty()) {
+        if self.completion_us.is_some()
+            || !std::mem::take(&mut self.is_sync_requested)
+            || threads.iter().all(|thread| thread.io.submitted_batches.is_empty())
+        {
             return Ok(());
         }
         for (thread_index, thread) in (0..).zip(threads) {

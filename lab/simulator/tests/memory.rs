@@ -3,8 +3,9 @@
 use framelog_scenario::Scenario;
 use framelog_simulator::{RunOptions, run_scenario};
 
-/// The member list takes about 200 bytes of this, and the replay protection of closed links most of the rest.
-const MAX_BYTES_PER_MEMBER: usize = 300;
+/// The member list takes about 200 bytes of this, and the copy of the member table about 100. The replay protection of
+/// closed links takes most of the rest.
+const MAX_BYTES_PER_MEMBER: usize = 400;
 
 /// Returns the mean heap of a server, with one room for every four servers.
 fn measure_mean_heap_bytes(server_count: usize) -> usize {

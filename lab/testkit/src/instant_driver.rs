@@ -1,8 +1,10 @@
 //! The server's [`Driver`] on a machine whose CPU and disk take no time.
 
+use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 
+use framelog_cluster::{RegistryCommand, RegistryEvent};
 use framelog_fs::MemoryFileSystem;
 use framelog_node::{Driver, Io, NextTurn, Node};
 use framelog_protocol::DatagramQueue;
@@ -27,6 +29,8 @@ pub struct StepOutput {
     pub client_datagrams: DatagramQueue,
     /// The batches that have become durable, each with its sequence.
     pub wal_batches: Vec<(u64, Vec<u8>)>,
+    /// Each with the thread index 0.
+    pub registry_commands: Vec<(u16, RegistryCommand)>,
 }
 
 /// Runs one boot of a node. A test passes API requests to the node itself, and polls the responses there.
@@ -34,18 +38,20 @@ pub struct StepOutput {
 pub struct InstantDriver {
     pub peer_socket: Socket,
     pub client_socket: Socket,
+    pub registry_events: VecDeque<(u16, RegistryEvent)>,
     driver: Driver,
 }
 
 impl InstantDriver {
     /// Runs turns at `now_us` until `node` has sent all its datagrams, and knows that its batches are durable.
     pub fn run_step(&mut self, now_us: u64, node: &mut Node, conditions: StepConditions) -> StepOutput {
-        let Self { peer_socket, client_socket, driver } = self;
+        let Self { peer_socket, client_socket, registry_events, driver } = self;
         let mut io = StepIo {
             now_us,
             conditions,
             peer_socket,
             client_socket,
+            registry_events,
             unreported_sequence: None,
             output: StepOutput::default(),
         };
@@ -65,6 +71,7 @@ struct StepIo<'a> {
     conditions: StepConditions<'a>,
     peer_socket: &'a mut Socket,
     client_socket: &'a mut Socket,
+    registry_events: &'a mut VecDeque<(u16, RegistryEvent)>,
     unreported_sequence: Option<u64>,
     output: StepOutput,
 }
@@ -95,6 +102,14 @@ impl Io for StepIo<'_> {
 
     fn exchange_wal_progress(&mut self, now_us: u64, node: &mut Node) {
         self.unreported_sequence.take().into_iter().for_each(|sequence| node.handle_wal_synced(now_us, sequence));
+    }
+
+    fn poll_registry_event(&mut self) -> Option<RegistryEvent> {
+        self.registry_events.pop_front().map(|(_, event)| event)
+    }
+
+    fn send_registry_commands(&mut self, node: &mut Node) {
+        self.output.registry_commands.extend(node.take_registry_commands().into_iter().map(|command| (0, command)));
     }
 
     fn send_peer_datagrams(&mut self, datagrams: &mut DatagramQueue) {

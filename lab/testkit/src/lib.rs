@@ -5,5 +5,5 @@ mod player;
 mod world;
 
 pub use instant_driver::{InstantDriver, StepConditions, StepOutput};
-pub use player::{Execution, Link, PRESS_BIT, Player, PressCounts, Stats};
+pub use player::{Execution, ExtraPath, Link, PRESS_BIT, Player, PressCounts, Stats};
 pub use world::{Restart, SETTINGS, World};

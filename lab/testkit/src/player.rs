@@ -19,6 +19,8 @@ pub struct Link {
     pub is_blocked: [bool; 3],
     /// Larger datagrams to or from each node are dropped.
     pub mtu_bytes: [Option<usize>; 3],
+    /// Every datagram to or from a node whose count is a multiple of this is dropped.
+    pub loss_period: Option<u32>,
     /// Datagrams are queued until this time.
     pub hold_until_us: u64,
     /// The bandwidth, in front of a 500 ms tail-drop queue.
@@ -38,13 +40,22 @@ impl Link {
         self.byte_count += wire_bytes;
         self.max_datagram_bytes = self.max_datagram_bytes.max(bytes.len());
         let is_too_large = self.mtu_bytes[node_index].is_some_and(|mtu_bytes| wire_bytes > mtu_bytes);
-        if self.is_blocked[node_index] || is_too_large || self.busy_until_us > now_us + 500_000 {
+        let is_lost = self.loss_period.is_some_and(|period| self.datagram_counts[node_index].is_multiple_of(period));
+        if self.is_blocked[node_index] || is_lost || is_too_large || self.busy_until_us > now_us + 500_000 {
             return None;
         }
         self.busy_until_us =
             self.busy_until_us.max(now_us) + self.kbps.map_or(0, |kbps| wire_bytes as u64 * 8000 / kbps);
         Some(self.busy_until_us.max(self.hold_until_us) + self.delay_us)
     }
+}
+
+/// A further path, which carries a copy of each of a client's datagrams from another address.
+#[derive(Clone, Debug)]
+pub struct ExtraPath {
+    pub address: SocketAddr,
+    pub uplink: Link,
+    pub downlink: Link,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -73,7 +84,7 @@ pub struct Stats {
     pub max_change_latency_us: u64,
     total_change_latency_us: u64,
     change_count: u64,
-    roommate_inputs: Vec<Option<Vec<u8>>>,
+    other_player_inputs: Vec<Option<Vec<u8>>>,
     pub max_receipt_gap_us: u64,
     pub first_receipt_us: Option<u64>,
     last_receipt_us: Option<u64>,
@@ -116,17 +127,17 @@ impl Observer for Recorder<'_> {
         let gap_us = self.stats.last_receipt_us.replace(self.now_us).map_or(0, |last_us| self.now_us - last_us);
         self.stats.max_latency_us = self.stats.max_latency_us.max(latency_us);
         self.stats.total_latency_us += latency_us;
-        let roommate_seats = (0..inputs.get_seat_count()).filter(|seat| !self.local_seats.contains(*seat));
-        let roommate_inputs: Vec<_> = roommate_seats
+        let other_player_seats = (0..inputs.get_seat_count()).filter(|seat| !self.local_seats.contains(*seat));
+        let other_player_inputs: Vec<_> = other_player_seats
             .map(|seat| if let SeatInput::Input(bytes) = inputs.get_input(seat) { Some(bytes.to_vec()) } else { None })
             .collect();
         // The first frame after a reset of the statistics has nothing to be compared with.
-        if !self.stats.roommate_inputs.is_empty() && self.stats.roommate_inputs != roommate_inputs {
+        if !self.stats.other_player_inputs.is_empty() && self.stats.other_player_inputs != other_player_inputs {
             self.stats.max_change_latency_us = self.stats.max_change_latency_us.max(latency_us);
             self.stats.total_change_latency_us += latency_us;
             self.stats.change_count += 1;
         }
-        self.stats.roommate_inputs = roommate_inputs;
+        self.stats.other_player_inputs = other_player_inputs;
         self.stats.max_receipt_gap_us = self.stats.max_receipt_gap_us.max(gap_us);
         self.stats.first_receipt_us.get_or_insert(self.now_us);
     }
@@ -183,6 +194,7 @@ impl RequestSource for DesyncedSession<'_> {
         if (self.has_checksum)(frame) {
             let is_desynced = self.desync_frame.is_some_and(|first| frame >= first);
             self.session.report_checksum(frame, checksum ^ u64::from(is_desynced));
+            self.session.retain_state(frame, &[is_desynced.into()]).unwrap();
         }
     }
 }
@@ -203,6 +215,7 @@ pub struct Player {
     pub address: SocketAddr,
     pub uplink: Link,
     pub downlink: Link,
+    pub extra_paths: Vec<ExtraPath>,
     pub socket_buffer: Vec<(SocketAddr, Vec<u8>)>,
     pub execution: Execution,
     /// The game's frame time. Without one, the game runs at the session's deadlines.
@@ -274,6 +287,7 @@ impl Player {
             address: SocketAddr::from(([192, 0, 2, index as u8], rng.random())),
             uplink: link.clone(),
             downlink: link,
+            extra_paths: Vec::new(),
             socket_buffer: Vec::new(),
             execution: Execution::Running,
             edit_upstream: Box::new(|_| ()),
@@ -324,6 +338,18 @@ impl Player {
 
     pub fn set_link_up(&mut self, is_up: bool) {
         (self.uplink.is_blocked, self.downlink.is_blocked) = ([!is_up; 3], [!is_up; 3]);
+    }
+
+    pub fn add_path(&mut self, rtt_ms: u64) -> &mut ExtraPath {
+        let address = SocketAddr::from(([198, 51, 100, self.extra_paths.len() as u8], self.address.port()));
+        let link = Link { delay_us: rtt_ms * 500, ..Link::default() };
+        self.extra_paths.push(ExtraPath { address, uplink: link.clone(), downlink: link });
+        self.extra_paths.last_mut().unwrap()
+    }
+
+    pub fn find_downlink(&mut self, address: SocketAddr) -> Option<&mut Link> {
+        let extra_path = self.extra_paths.iter_mut().find(|path| path.address == address);
+        extra_path.map(|path| &mut path.downlink).or((self.address == address).then_some(&mut self.downlink))
     }
 
     pub fn change_address(&mut self) {

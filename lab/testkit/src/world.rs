@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
 use framelog_client::{DatagramQueue, RoomSettings, SeatSet, SessionConfig};
-use framelog_cluster::{ApiRequest, ApiResponse, ClusterConfig, CreatedRoom};
+use framelog_cluster::{ApiRequest, ApiResponse, ClusterConfig, CreatedRoom, InlineRegistry};
 use framelog_fs::MemoryFileSystem;
 use framelog_marker::{HostMemory, LogId};
 use framelog_node::{HistoryConfig, Node, NodeConfig};
 use framelog_protocol::{BootId, GatewayHeader, KeyRing, Member, MemberId, NodeId, PacketKind, ServerId, Zone};
 
-use crate::{InstantDriver, Player, StepConditions, StepOutput};
+use crate::{ExtraPath, InstantDriver, Player, StepConditions, StepOutput};
 
 const STEP_US: u64 = 250;
 const PEER_DELAY_US: u64 = 500;
@@ -47,6 +47,8 @@ pub struct World {
     pub is_disk_stalled: [bool; 3],
     pub now_us: u64,
     pub players: Vec<Player>,
+    /// If present, it collects the source, destination and bytes of each datagram to a client that is not in `players`.
+    pub external_datagrams: Option<Vec<(SocketAddr, SocketAddr, Vec<u8>)>>,
     /// A node that is not running receives nothing and sends nothing.
     pub is_running: [bool; 3],
     /// A node without it exchanges datagrams with clients only.
@@ -64,6 +66,10 @@ pub struct World {
     nodes: Vec<Node>,
     drivers: [InstantDriver; 3],
     host_memories: [HostMemory; 3],
+    /// `None` only before the first start.
+    registries: [Option<InlineRegistry>; 3],
+    /// Tests replace the rooms' batches alone, so these files have markers of their own.
+    registry_disks: [(MemoryFileSystem, HostMemory); 3],
     room: Option<CreatedRoom>,
     /// Keyed by arrival time and send order.
     in_flight: BTreeMap<(u64, u64), Datagram>,
@@ -86,14 +92,18 @@ fn create_key_ring() -> KeyRing {
     KeyRing::new([[7; 32]]).unwrap()
 }
 
-fn create_node(index: usize, restart_count: u8, now_us: u64, replay_retention_s: u32) -> Node {
+fn build_member(index: usize, now_us: u64) -> Member {
     let node_id = NodeId { server_id: ServerId(index as u32), thread_index: 0 };
-    let local = Member {
+    Member {
         id: MemberId { node_id, boot_id: BootId(now_us + index as u64 + 1) },
         zone: Zone::from(&index.to_string()).unwrap(),
         peer_address: get_node_address(index, PEER_PORT),
         client_address: get_node_address(index, CLIENT_PORT).into(),
-    };
+    }
+}
+
+fn create_node(index: usize, restart_count: u8, now_us: u64, replay_retention_s: u32) -> Node {
+    let local = build_member(index, now_us);
     let seed_addresses = (0..3).map(|index| get_node_address(index, PEER_PORT)).collect();
     let cluster = ClusterConfig { seed_addresses, replay_retention_s, ..ClusterConfig::default() };
     let key_ring = create_key_ring();
@@ -112,6 +122,7 @@ impl World {
             clock_offsets_us: [0; 3],
             restart_counts: [0; 3],
             players: Vec::new(),
+            external_datagrams: None,
             is_running: [true; 3],
             file_systems: Default::default(),
             is_file_worker_running: [true; 3],
@@ -120,6 +131,8 @@ impl World {
             is_peer_link_blocked: Default::default(),
             nodes: (0..3).map(|index| create_node(index, 0, 0, replay_retention_s)).collect(),
             host_memories: Default::default(),
+            registries: Default::default(),
+            registry_disks: Default::default(),
             drivers: Default::default(),
             has_client_backlog: [false; 3],
             room: None,
@@ -131,6 +144,7 @@ impl World {
         (0..3).for_each(|index| world.verify_disk(index));
         world.run_for_ms(3000);
         match world.call_api(ApiRequest::CreateRoom {
+            players: (0..settings.seat_count).map(|seat| format!("player-{seat}").into()).collect(),
             metadata: String::new(),
             settings,
             seat_groups,
@@ -162,6 +176,7 @@ impl World {
     /// Restarts a node with an empty disk.
     pub fn wipe_node(&mut self, index: usize) {
         self.disks[index].clear();
+        self.registry_disks[index].0 = MemoryFileSystem::default();
         self.restart_node(index);
     }
 
@@ -186,7 +201,7 @@ impl World {
     pub fn start_nodes(&mut self, indices: impl IntoIterator<Item = usize>, restart: Restart) {
         for index in indices {
             if restart == Restart::Reboot {
-                self.host_memories[index] = HostMemory::default();
+                (self.host_memories[index], self.registry_disks[index].1) = Default::default();
             }
             self.restart_node(index);
             self.is_running[index] = true;
@@ -194,6 +209,9 @@ impl World {
     }
 
     fn verify_disk(&mut self, index: usize) {
+        let (local, (disk, memory)) = (build_member(index, self.now_us), &mut self.registry_disks[index]);
+        let config = ClusterConfig::default().build_registry_config(&local, local.id.boot_id.0);
+        self.registries[index] = Some(InlineRegistry::start(self.now_us, config, 1, disk, memory, Vec::new()).0);
         let proofs = self.host_memories[index].start_server(&[self.nodes[index].get_restored_log()]);
         self.nodes[index].set_disk_proof(proofs[0]);
     }
@@ -288,7 +306,8 @@ impl World {
         assert!(!hashes.is_empty(), "no frame was confirmed");
     }
 
-    fn send(&mut self, arrival_us: u64, source: SocketAddr, destination: SocketAddr, bytes: &[u8]) {
+    /// Delivers a datagram in the first step that reaches `arrival_us`.
+    pub fn send(&mut self, arrival_us: u64, source: SocketAddr, destination: SocketAddr, bytes: &[u8]) {
         self.sent_count += 1;
         self.in_flight.insert((arrival_us, self.sent_count), Datagram { source, destination, bytes: bytes.to_vec() });
     }
@@ -301,8 +320,10 @@ impl World {
                     PEER_PORT => self.drivers[index].peer_socket.push((source, bytes)),
                     _ => self.drivers[index].client_socket.push((source, bytes)),
                 }
-            } else if let Some(player) = self.players.iter_mut().find(|player| player.address == destination) {
-                player.socket_buffer.push((source, bytes));
+            } else if let Some(index) =
+                self.players.iter_mut().position(|player| player.find_downlink(destination).is_some())
+            {
+                self.players[index].socket_buffer.push((source, bytes));
             }
         }
     }
@@ -317,12 +338,15 @@ impl World {
             has_client_backlog: self.has_client_backlog[index],
         };
         let now_us = self.now_us + self.clock_offsets_us[index];
-        let StepOutput { peer_datagrams, client_datagrams, wal_batches } =
+        let StepOutput { peer_datagrams, client_datagrams, wal_batches, registry_commands } =
             self.drivers[index].run_step(now_us, &mut self.nodes[index], conditions);
         for (sequence, batch) in wal_batches {
             self.disks[index].push((sequence, batch));
             self.host_memories[index].record_sync(LogId(0), sequence, 0);
         }
+        let registry = self.registries[index].as_mut().expect("the node has started");
+        let memory = (!self.is_disk_stalled[index]).then_some(&mut self.registry_disks[index].1);
+        self.drivers[index].registry_events.extend(registry.run_step(now_us, registry_commands, memory));
         for (destination, bytes) in peer_datagrams.iter() {
             let is_reached = |peer: usize| self.has_peer_link[peer] && !self.is_peer_link_blocked[index][peer];
             if self.has_peer_link[index] && find_node(destination).is_some_and(is_reached) {
@@ -330,8 +354,11 @@ impl World {
             }
         }
         for (destination, bytes) in client_datagrams.iter() {
-            let player = self.players.iter_mut().find(|player| player.address == destination);
-            if let Some(arrival_us) = player.and_then(|player| player.downlink.transmit(self.now_us, index, bytes)) {
+            let downlink = self.players.iter_mut().find_map(|player| player.find_downlink(destination));
+            if let (None, Some(datagrams)) = (&downlink, &mut self.external_datagrams) {
+                datagrams.push((get_node_address(index, CLIENT_PORT), destination, bytes.to_vec()));
+            }
+            if let Some(arrival_us) = downlink.and_then(|link| link.transmit(self.now_us, index, bytes)) {
                 self.send(arrival_us, get_node_address(index, CLIENT_PORT), destination, bytes);
             }
         }
@@ -352,6 +379,12 @@ impl World {
                 let bytes = player.gateway_header.map_or(bytes.to_vec(), |header| header.encode(bytes));
                 let source = player.address;
                 self.send(arrival_us, source, destination, &bytes);
+            }
+            for path_index in 0..self.players[index].extra_paths.len() {
+                let ExtraPath { address, ref mut uplink, .. } = self.players[index].extra_paths[path_index];
+                if let Some(arrival_us) = uplink.transmit(self.now_us, find_node(destination).unwrap(), bytes) {
+                    self.send(arrival_us, address, destination, bytes);
+                }
             }
         }
         datagrams.clear();

@@ -1,7 +1,10 @@
 //! `cargo xtask`: the commands that check this workspace. CONTRIBUTING.md says when to run each.
 
+mod journal_index;
+mod links;
+
 use std::ffi::OsStr;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{SystemTime, UNIX_EPOCH};
 
@@ -23,6 +26,10 @@ enum Task {
     },
     /// Run everything that a change must pass. Needs root
     Ci,
+    /// Check the relative links and anchors of the Markdown files
+    CheckLinks,
+    /// Regenerate the list of entries in journal/README.md
+    IndexJournal,
     /// Replay a simulator seed, and print its faults and the servers' log events
     Seed { seed: u64 },
     /// Run the checks that take too long for CI
@@ -59,6 +66,12 @@ fn main() -> Result<()> {
             run_cargo("nextest run --workspace --filterset", &arguments)
         }
         Task::Ci => run_program("bash", [".ci/run"]),
+        Task::CheckLinks => {
+            let broken_links = links::find_broken_links(&get_root_directory())?;
+            ensure!(broken_links.is_empty(), "these links do not resolve:\n{}", broken_links.join("\n"));
+            Ok(())
+        }
+        Task::IndexJournal => journal_index::write_index(&get_root_directory().join("journal")),
         Task::Seed { seed } => run_cargo("run --release -- simulate --trace --seeds", &[seed.to_string()]),
         Task::Soak { subjects, first_seed, seed_count } => {
             let subjects = if subjects.is_empty() { SoakSubject::value_variants() } else { &subjects };
@@ -96,8 +109,14 @@ fn run_program(program: &str, arguments: impl IntoIterator<Item = impl AsRef<OsS
     command.args(arguments);
     let description = format!("{command:?}");
     eprintln!("running {description}");
-    command.current_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../.."));
+    command.current_dir(get_root_directory());
     let status = command.status().with_context(|| format!("cannot start {description}"))?;
     ensure!(status.success(), "{description} failed with {status}");
     Ok(())
+}
+
+/// Returns the workspace's root directory. Cargo sets the variable at run time too, which holds after a checkout moves.
+fn get_root_directory() -> PathBuf {
+    let manifest_directory = std::env::var("CARGO_MANIFEST_DIR").unwrap_or(env!("CARGO_MANIFEST_DIR").to_owned());
+    Path::new(&manifest_directory).join("../..")
 }

@@ -20,8 +20,14 @@ export class ImpairedTransport implements Transport {
       this.#scheduleDelivery(() => this.onDatagram(source, datagram));
   }
 
-  send(destination: string, datagram: Uint8Array<ArrayBuffer>): void {
-    this.#scheduleDelivery(() => this.#inner.send(destination, datagram));
+  send(
+    destination: string,
+    datagram: Uint8Array<ArrayBuffer>,
+    silenceMs?: number,
+  ): void {
+    this.#scheduleDelivery(() =>
+      this.#inner.send(destination, datagram, silenceMs),
+    );
   }
 
   /** The datagrams that are already delayed still go out. */

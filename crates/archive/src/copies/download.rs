@@ -42,7 +42,8 @@ pub(crate) struct Downloads {
     /// The id and the completion time of recent transfers, whose last answer may have been lost.
     completions: Vec<(u64, u64)>,
     /// The recent offers whose missing rooms were all reserved, by sender and transfer id, each with the time of the answer.
-    /// That answer ends the transfer, so a retransmission must not reserve a room. See journal/replay-without-a-copy-blocks-readiness.md.
+    /// That answer ends the transfer, so a retransmission must not reserve a room. See
+    /// journal/results/replay-without-a-copy-blocks-readiness.md.
     declined_offers: FxHashMap<(MemberId, u64), u64>,
     window: FetchWindow,
     /// What remains of [`crate::Archive::set_optional_copy_budget`], or `None` before its first call.
@@ -66,10 +67,6 @@ impl Downloads {
 
     pub fn is_active(&self) -> bool {
         !self.downloads.is_empty()
-    }
-
-    pub fn contains_room(&self, room_id: RoomId) -> bool {
-        self.reserved_room_ids.contains(&room_id)
     }
 
     fn find_index(&self, sender: &Member, transfer_id: u64) -> Option<usize> {

@@ -30,8 +30,6 @@ pub(crate) enum Body {
     Answer {
         stored: RoomMask,
         requested: RoomMask,
-        /// The receiver's retention. It needs no copy of an older record.
-        retention_ms: i64,
     },
     /// A chunk of the requested records can be fetched.
     Chunk {
@@ -62,13 +60,6 @@ pub(crate) enum Body {
     },
     /// The receiver is draining, its disk is failing, or it has abandoned the transfer.
     Refusal,
-    /// The sender's reading, outside any transfer.
-    FeedClock {
-        clock_ms: i64,
-        is_reply: bool,
-        /// See [`crate::Archive::get_min_expired_age_ms`].
-        min_expired_age_ms: i64,
-    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

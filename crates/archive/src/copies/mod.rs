@@ -19,7 +19,6 @@ pub(crate) use holders::{Evidence, Holders};
 pub use message::Message;
 pub(crate) use message::{Body, Offer, RoomMask};
 pub(crate) use offer_queue::{OfferQueue, ReceivedOffer};
-pub(crate) use plan::hash_node_id;
 pub(crate) use tracker::Tracker;
 pub(crate) use upload::Uploads;
 

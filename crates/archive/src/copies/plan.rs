@@ -74,7 +74,7 @@ fn count_zones<'a>(members: impl Iterator<Item = &'a Member>) -> usize {
     zones.len()
 }
 
-pub(crate) fn hash_node_id(node_id: NodeId, seed: u64) -> u64 {
+pub(super) fn hash_node_id(node_id: NodeId, seed: u64) -> u64 {
     xxh3_64_with_seed(&(u64::from(node_id.server_id.0) << 16 | u64::from(node_id.thread_index)).to_le_bytes(), seed)
 }
 

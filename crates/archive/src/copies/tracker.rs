@@ -142,6 +142,19 @@ impl Tracker {
         self.count_rooms(is_awaiting) - unstored.filter(|holders| is_awaiting(holders)).count()
     }
 
+    /// See [`crate::Archive::list_unconfirmed_holders`].
+    pub fn list_unconfirmed_holders(&self, membership: &dyn Membership) -> Vec<MemberId> {
+        let mut member_ids = std::collections::BTreeSet::new();
+        for holders in self.groups.keys() {
+            let members = holders.iter_node_ids().filter_map(|node_id| membership.find_member(node_id));
+            let lacks_copy =
+                || self.planner.count_copies(holders, Evidence::Acknowledged, membership) < OTHER_COPY_COUNT;
+            let is_unconfirmed = |id: &MemberId| holders.get_evidence(*id) == Some(Evidence::None) && lacks_copy();
+            member_ids.extend(members.map(|member| member.id).filter(is_unconfirmed));
+        }
+        Vec::from_iter(member_ids)
+    }
+
     /// Returns how many of `room_ids` no other node has stored, although one could, or no other replica is running.
     pub fn count_awaiting_first_copy(
         &self,

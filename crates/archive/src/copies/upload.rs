@@ -32,7 +32,7 @@ struct Upload {
     revision: u64,
     chunk_index: u32,
     sent_us: u64,
-    heard_us: u64,
+    contact_time_us: u64,
     /// From the receiver's latest `Wait`.
     verified_chunk_total: Option<u64>,
 }
@@ -86,14 +86,14 @@ impl Uploads {
                     .take_failed_room_ids()
                     .into_iter()
                     .for_each(|room_id| context.store.mark_damaged(room_id, upload.revision));
-                (upload.step, upload.heard_us) = (Step::Serving { batch, chunk }, context.now_us);
+                (upload.step, upload.contact_time_us) = (Step::Serving { batch, chunk }, context.now_us);
             } else if context.now_us < upload.sent_us + RETRANSMIT_INTERVAL_US {
                 return true;
             }
             let receiver_id = upload.receiver.id;
             if context.membership.find_member(receiver_id.node_id).is_none_or(|member| member.id != receiver_id) {
                 return false;
-            } else if upload.sent_us >= upload.heard_us + TRANSFER_TIMEOUT_US {
+            } else if upload.sent_us >= upload.contact_time_us + TRANSFER_TIMEOUT_US {
                 tracker.get_planner().record_failure(context.now_us, receiver_id);
                 return false;
             }
@@ -149,7 +149,7 @@ impl Uploads {
             revision: 0,
             chunk_index: 0,
             sent_us: now_us,
-            heard_us: now_us,
+            contact_time_us: now_us,
             verified_chunk_total: None,
         };
         self.next_transfer_id = self.next_transfer_id.wrapping_add(1);
@@ -169,10 +169,10 @@ impl Uploads {
         let Some(upload) = self.uploads.get_mut(&transfer_id).filter(|upload| upload.receiver.id == sender.id) else {
             return;
         };
-        upload.heard_us = context.now_us;
+        upload.contact_time_us = context.now_us;
         match (body, &mut upload.step) {
-            (Body::Answer { stored, requested, retention_ms }, Step::Offering) => {
-                let is_complete = upload.handle_answer(context, tracker, write_queue, stored, requested, retention_ms);
+            (Body::Answer { stored, requested }, Step::Offering) => {
+                let is_complete = upload.handle_answer(context, tracker, write_queue, stored, requested);
                 if is_complete {
                     self.finish_upload(transfer_id);
                 }
@@ -245,26 +245,18 @@ impl Upload {
         write_queue: &WriteQueue,
         stored: RoomMask,
         requested: RoomMask,
-        receiver_retention_ms: i64,
     ) -> bool {
         let receiver_id = self.receiver.id;
-        // The receiver would delete a record that is older than its retention, so it never acknowledges one.
-        let expired = self.offer.select_rooms(|_, room_id| {
-            let age_ms =
-                context.store.get_record(room_id).map(|record| context.store.get_clock_ms() - record.header.end_ms);
-            age_ms >= Some(receiver_retention_ms)
-        });
-        for room_id in self.offer.iter_rooms(stored).chain(self.offer.iter_rooms(expired)) {
+        for room_id in self.offer.iter_rooms(stored) {
             tracker.set_evidence(room_id, receiver_id, self.evidence, context.membership);
         }
         if requested.is_empty() {
-            if !stored.is_empty() || !expired.is_empty() {
+            if !stored.is_empty() {
                 tracker.get_planner().record_success(receiver_id);
             }
             return true;
         }
-        let uploaded = self.offer.select_rooms(|index, _| requested.contains(index) && !expired.contains(index));
-        self.offer.room_ids = self.offer.iter_rooms(uploaded).collect();
+        self.offer.room_ids = self.offer.iter_rooms(requested).collect();
         self.revision = context.store.get_revision();
         let mut batch = Batch::default();
         for &room_id in &self.offer.room_ids {

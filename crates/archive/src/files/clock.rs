@@ -1,4 +1,4 @@
-//! The stored reading of the retention clock or the feed clock. It is a file's name, because a rename is atomic
+//! The stored reading of the retention clock. It is a file's name, because a rename is atomic
 //! without a sync. A power loss can only restore an earlier reading, which lengthens retention.
 
 use std::io;
@@ -8,19 +8,16 @@ use std::sync::Arc;
 use framelog_fs::FileSystem;
 
 pub(super) const CLOCK_EXTENSION: &str = "clock";
-pub(super) const FEED_CLOCK_EXTENSION: &str = "feed-time";
-pub(super) const EXPIRY_LIMIT_EXTENSION: &str = "expiry-limit";
 
 #[derive(Clone, Debug)]
 pub(crate) struct ClockFile {
     directory: Arc<Path>,
-    extension: &'static str,
     stored_ms: Option<i64>,
 }
 
 impl ClockFile {
-    pub(super) fn new(directory: Arc<Path>, extension: &'static str, stored_ms: Option<i64>) -> Self {
-        Self { directory, extension, stored_ms }
+    pub(super) fn new(directory: Arc<Path>, stored_ms: Option<i64>) -> Self {
+        Self { directory, stored_ms }
     }
 
     pub fn get_stored_ms(&self) -> Option<i64> {
@@ -28,7 +25,7 @@ impl ClockFile {
     }
 
     fn get_path(&self, clock_ms: i64) -> PathBuf {
-        self.directory.join(format!("{clock_ms}.{}", self.extension))
+        self.directory.join(format!("{clock_ms}.{CLOCK_EXTENSION}"))
     }
 
     /// If the file has been deleted, creates it again only if `may_recreate` returns true, and otherwise fails.

@@ -12,6 +12,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::{Fragment, build_data_error};
+use crate::migration::index_entry_v2;
 
 pub(super) const PACK_EXTENSION: &str = "pack";
 pub(super) const INDEX_EXTENSION: &str = "index";
@@ -20,7 +21,7 @@ pub(crate) const BLOCK_BYTES: u64 = 32 << 10;
 const BLOCKS_PER_READ: u64 = 8;
 const CHECKSUM_BYTES: usize = 8;
 /// Starts each index entry. Its last byte is the format's version.
-const ENTRY_SIGNATURE: [u8; 4] = *b"FLA\x02";
+const ENTRY_SIGNATURE: [u8; 4] = *b"FLA\x03";
 
 /// Everything in a record but its replay.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -35,6 +36,8 @@ pub(crate) struct Header {
     pub placement_key: u64,
     /// The other nodes that were expected to have a copy when this one was written.
     pub holder_ids: Box<[NodeId]>,
+    /// From the end, on every holder. `None` in a record of an earlier release, which takes that of its first holder.
+    pub retention_s: Option<u32>,
 }
 
 #[derive(Clone, Debug)]
@@ -211,13 +214,19 @@ fn encode_entry(header: &Header, position: u64, entries: &mut Vec<u8>) -> usize 
 }
 
 fn decode_entry(pack_id: u64, entry_position: u64, entries: &[u8]) -> Option<Record> {
-    let (payload_length, bytes) = entries.strip_prefix(&ENTRY_SIGNATURE)?.split_first_chunk()?;
+    let (signature, bytes) = entries.split_first_chunk()?;
+    let decode_payload = match *signature {
+        ENTRY_SIGNATURE => |payload: &[u8]| postcard::from_bytes(payload).ok(),
+        index_entry_v2::ENTRY_SIGNATURE => index_entry_v2::decode_payload,
+        _ => return None,
+    };
+    let (payload_length, bytes) = bytes.split_first_chunk()?;
     let (checksum, bytes) = bytes.split_first_chunk()?;
     let (payload, remainder) = bytes.split_at_checked(u32::from_le_bytes(*payload_length) as usize)?;
     if xxh3_64(payload).to_le_bytes() != *checksum {
         return None;
     }
-    let (header, position) = postcard::from_bytes(payload).ok()?;
+    let (header, position) = decode_payload(payload)?;
     Some(Record { header, pack_id, position, entry_position, entry_bytes: entries.len() - remainder.len() })
 }
 

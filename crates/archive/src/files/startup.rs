@@ -10,13 +10,15 @@ use framelog_file_queue::ChunkStream;
 use framelog_fs::{FileSystem, create_directories, is_disk_full, is_media_error};
 use framelog_protocol::RoomId;
 
-use super::clock::{CLOCK_EXTENSION, EXPIRY_LIMIT_EXTENSION, FEED_CLOCK_EXTENSION};
+use super::clock::CLOCK_EXTENSION;
 use super::pack::{INDEX_EXTENSION, PACK_EXTENSION, read_index};
 use super::{Batch, ClockFile, Header, PackWriter, Record, remove_pack};
 use crate::migration::replay_file_v1::{REPLAY_EXTENSION, open_replay_file};
 
 /// The files of release 0.1.0 whose content is on the disk twice.
 const MIGRATION_BATCH_SIZE: usize = 64;
+/// The clocks of the result feed of `96f8036`.
+const OBSOLETE_SUFFIXES: [&str; 2] = [".feed-time", ".expiry-limit"];
 
 /// The content of an archive directory, from which an [`crate::Archive`] starts.
 #[derive(Debug)]
@@ -29,17 +31,10 @@ pub struct ArchiveFiles {
     pub(crate) next_pack_id: u64,
     pub(crate) clock_ms: i64,
     pub(crate) clock_file: ClockFile,
-    pub(crate) feed_clock_file: ClockFile,
-    pub(crate) expiry_limit_file: ClockFile,
 }
 
 fn parse_stems<'a, T: FromStr>(names: &'a [String], extension: &'a str) -> impl Iterator<Item = T> + 'a {
     names.iter().filter_map(move |name| name.strip_suffix(extension)?.strip_suffix('.')?.parse().ok())
-}
-
-fn find_clock_files(directory: &Arc<Path>, names: &[String]) -> [ClockFile; 3] {
-    [CLOCK_EXTENSION, FEED_CLOCK_EXTENSION, EXPIRY_LIMIT_EXTENSION]
-        .map(|extension| ClockFile::new(directory.clone(), extension, parse_stems(names, extension).max()))
 }
 
 /// Returns whether `error` is a property of one file. Any other, such as the limit of open files, would recur for
@@ -67,7 +62,7 @@ impl ArchiveFiles {
     /// Describes `directory` without reading it. It must be empty.
     pub fn from_empty_directory(directory: &Path) -> Self {
         let directory = Arc::<Path>::from(directory);
-        let [clock_file, feed_clock_file, expiry_limit_file] = find_clock_files(&directory, &[]);
+        let clock_file = ClockFile::new(directory.clone(), None);
         Self {
             directory,
             records: Vec::new(),
@@ -75,8 +70,6 @@ impl ArchiveFiles {
             next_pack_id: 0,
             clock_ms: 0,
             clock_file,
-            feed_clock_file,
-            expiry_limit_file,
         }
     }
 
@@ -108,7 +101,10 @@ impl ArchiveFiles {
                 }
             }
         }
-        [files.clock_file, files.feed_clock_file, files.expiry_limit_file] = find_clock_files(&files.directory, &names);
+        files.clock_file = ClockFile::new(files.directory.clone(), parse_stems(&names, CLOCK_EXTENSION).max());
+        for name in names.iter().filter(|name| OBSOLETE_SUFFIXES.iter().any(|suffix| name.ends_with(suffix))) {
+            file_system.remove_file(&directory.join(name))?;
+        }
         let stored_ms = files.clock_file.get_stored_ms();
         files.clock_ms = files.records.iter().map(|record| record.header.end_ms).chain(stored_ms).fold(0, i64::max);
         files.migrate_replay_files(file_system, &Vec::from_iter(parse_stems(&names, REPLAY_EXTENSION)))?;

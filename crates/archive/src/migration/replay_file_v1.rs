@@ -47,5 +47,6 @@ pub(crate) fn open_replay_file(
     });
     // Few keys keep the offers to peers large, and more than one spreads the copies that are missing.
     let placement_key = room_id.0 % 256;
-    Ok((Header { room_id, result: result.into(), replay_bytes, end_ms, placement_key, holder_ids: [].into() }, stream))
+    let (result, holder_ids) = (result.into(), [].into());
+    Ok((Header { room_id, result, replay_bytes, end_ms, placement_key, holder_ids, retention_s: None }, stream))
 }

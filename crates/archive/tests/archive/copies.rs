@@ -22,7 +22,13 @@ fn a_deploy_with_empty_disks_that_waits_for_each_restoration_keeps_records_until
         network.assert_served(0, &local_room_ids);
         network.run_for_ms(RETENTION_MS - network.now_us / 1000 - 1);
         assert!(network.has_copies(&room_ids, 3));
-        network.wait_until(6000, |network| network.nodes.iter().all(|node| node.disk.get_used_bytes() == 0));
+        network.run_for_ms(4000);
+        for index in 0..node_count {
+            let archive = network.get_archive(index);
+            assert!(archive.iter_stored_rooms().all(|room_id| archive.get_lifetime_us(room_id) == Some(0)));
+            network.expire_rooms(index, &room_ids);
+        }
+        network.wait_until(2000, |network| network.nodes.iter().all(|node| node.disk.get_used_bytes() == 0));
     }
 }
 

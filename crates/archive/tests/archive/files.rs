@@ -106,7 +106,7 @@ fn a_transient_read_error_does_not_condemn_the_only_copy() {
 }
 
 #[test]
-fn retention_adds_up_running_time_and_then_frees_the_disk() {
+fn retention_adds_up_running_time_and_only_an_expiry_frees_the_disk() {
     let mut network = create_isolated_nodes(6);
     let room_ids = network.end_rooms(2, 1000);
     network.run_for_ms(RETENTION_MS / 2);
@@ -114,7 +114,15 @@ fn retention_adds_up_running_time_and_then_frees_the_disk() {
     network.now_us += 7_200_000_000;
     network.start_node(0);
     network.run_for_ms(RETENTION_MS / 2 - 100);
+    assert!(
+        network
+            .get_archive(0)
+            .get_lifetime_us(room_ids[0])
+            .is_some_and(|lifetime_us| (1..1_200_000).contains(&lifetime_us))
+    );
+    network.run_for_ms(RETENTION_MS);
     network.assert_served(0, &room_ids);
+    network.expire_rooms(0, &room_ids);
     network.run_for_ms(2500);
     assert_eq!(network.read_replay(0, room_ids[0]), Err(ReadError::UnknownRoom));
     assert_eq!(network.nodes[0].disk.get_used_bytes(), 0);
@@ -177,12 +185,13 @@ fn adopt_removed_records(network: &mut Network) {
 #[test]
 fn a_pack_with_a_corrupt_record_is_adopted_only_once() {
     let mut network = create_isolated_nodes(8);
-    network.end_rooms(3, 50_000);
+    let room_ids = network.end_rooms(3, 50_000);
     network.run_for_ms(2000);
     network.nodes[0].disk.flip_bit(&network.list_files(0, "pack")[0], 8 * 1000);
     move_to_removed_directory(&network.nodes[0].disk);
     adopt_removed_records(&mut network);
-    network.run_for_ms(RETENTION_MS + 5000);
+    network.expire_rooms(0, &room_ids);
+    network.run_for_ms(5000);
     assert_eq!(network.get_metrics(0).record_count, 0);
     adopt_removed_records(&mut network);
     assert_eq!(network.get_metrics(0).record_count, 0, "expired records were adopted again");
@@ -315,21 +324,17 @@ fn a_missing_directory_on_a_full_disk_is_an_empty_archive() {
 }
 
 #[test]
-fn deleted_clock_files_are_created_again_and_the_node_takes_copies() {
+fn a_deleted_clock_file_is_created_again_and_the_node_takes_copies() {
     let mut network = Network::new(3, 30);
     let room_ids = network.end_rooms(3, 1000);
-    let node = &mut network.nodes[0];
-    node.archive.as_mut().unwrap().start_feed_clock(network.now_us, 1_000_000);
     network.wait_until(2000, |network| network.has_copies(&room_ids, 3));
     network.run_for_ms(2000);
-    let list_clock_files = |network: &Network| {
-        ["clock", "feed-time", "expiry-limit"].map(|extension| network.list_files(0, extension)).concat()
-    };
-    assert_eq!(list_clock_files(&network).len(), 3);
+    let list_clock_files = |network: &Network| network.list_files(0, "clock");
+    assert_eq!(list_clock_files(&network).len(), 1);
     list_clock_files(&network).iter().for_each(|path| network.nodes[0].disk.remove_file(path).unwrap());
     network.run_for_ms(5000);
     network.begin_drain(1);
     network.stop_node(2);
     network.wait_until(10_000, |network| network.is_handed_over(1));
-    assert_eq!((list_clock_files(&network).len(), network.get_metrics(0).error_total), (3, 0));
+    assert_eq!((list_clock_files(&network).len(), network.get_metrics(0).error_total), (1, 0));
 }

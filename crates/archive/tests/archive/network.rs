@@ -166,6 +166,10 @@ impl Network {
         archives.all(|archive| archive.count_records_awaiting(self.nodes[index].member.id, &self.view) == 0)
     }
 
+    pub fn expire_rooms(&mut self, index: usize, room_ids: &[RoomId]) {
+        room_ids.iter().for_each(|room_id| self.nodes[index].archive.as_mut().unwrap().expire_room(*room_id));
+    }
+
     pub fn begin_drain(&mut self, index: usize) {
         self.nodes[index].archive.as_mut().unwrap().begin_drain();
     }

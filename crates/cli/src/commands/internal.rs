@@ -18,9 +18,13 @@ pub fn execute_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::TestServer(options) => {
             crate::allocator::configure_for_small_pages();
+            crate::allocator::start_pools();
             framelog_runner::run_test_server(*options)?;
         }
-        Command::TestShard => framelog_runner::run_child_shard()?,
+        Command::TestShard => {
+            crate::allocator::disable_purging();
+            framelog_runner::run_child_shard()?;
+        }
     }
     Ok(ExitCode::SUCCESS)
 }

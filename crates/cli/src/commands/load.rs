@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use framelog_runner::{RunDescription, RunEvent, ShardConfig, run_shard};
+use framelog_runner::{PlayerNetwork, RunDescription, RunEvent, ShardConfig, run_shard};
 use framelog_scenario::convert_s_to_us;
 
 use crate::options::{ScenarioOptions, parse_address};
@@ -21,6 +21,9 @@ pub struct Arguments {
     /// The cluster's API key.
     #[arg(long, env = "FRAMELOG_API_KEY", value_name = "KEY", hide_env_values = true)]
     api_key: String,
+    /// Local addresses that the servers can reach. Each player gets one, and all share a few batched sockets.
+    #[arg(long, value_name = "CIDR", default_value_t)]
+    player_network: PlayerNetwork,
     /// This shard's index, from 0.
     #[arg(long, value_name = "INDEX")]
     shard_index: usize,
@@ -45,10 +48,12 @@ pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         shard_index: arguments.shard_index,
         api_addresses: arguments.api,
         api_key: arguments.api_key,
+        player_network: arguments.player_network,
         record_directory: None,
         output_path,
         region: None,
     };
+    crate::allocator::disable_purging();
     let mut display = ProgressDisplay::new(&scenario);
     run_shard(&config, |progress| display.show_event(RunEvent::Progress(progress)))?;
     Ok(ExitCode::SUCCESS)

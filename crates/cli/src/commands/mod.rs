@@ -6,6 +6,8 @@ mod check;
 mod cluster;
 #[cfg(feature = "lab")]
 mod demo;
+mod desync;
+mod doctor;
 #[cfg(feature = "lab")]
 mod internal;
 #[cfg(feature = "lab")]
@@ -14,15 +16,21 @@ mod load;
 mod merge;
 #[cfg(feature = "lab")]
 mod play;
+mod probe;
+mod recover;
 #[cfg(feature = "lab")]
 mod region;
 mod replay;
+mod results;
+mod room;
 #[cfg(feature = "lab")]
 mod run;
 mod serve;
+mod servers;
 #[cfg(feature = "lab")]
 mod simulate;
 mod status;
+mod webhooks;
 
 use std::process::ExitCode;
 
@@ -32,6 +40,23 @@ pub enum Command {
     Serve(Box<serve::Arguments>),
     /// Show a cluster's servers and their load.
     Status(status::Arguments),
+    /// Measure the round trip and the loss to regions, and list the nearest first.
+    Probe(probe::Arguments),
+    /// Create a room on a running cluster.
+    #[command(subcommand)]
+    Room(room::Command),
+    /// Name each problem of a cluster, with its cause and its fix.
+    Doctor(doctor::Arguments),
+    /// List, drain, undrain or forget a cluster's servers.
+    #[command(subcommand)]
+    Server(servers::Command),
+    /// Resume room creation after most of the registry's voters are gone for good.
+    Recover(recover::Arguments),
+    /// Manage the stored results and replays of a cluster.
+    #[command(subcommand)]
+    Results(results::Command),
+    /// Post a signed event to your backend for each room's start and end.
+    Webhooks(webhooks::Arguments),
     /// Play matches on three local servers, kill a leader, and check that nothing is lost.
     #[cfg(feature = "lab")]
     Demo(demo::Arguments),
@@ -52,6 +77,9 @@ pub enum Command {
     Check(check::Arguments),
     /// Inspect or verify the replay file of an ended room.
     Replay(replay::Arguments),
+    /// Compare the states that two games have dumped after a desync.
+    #[command(subcommand)]
+    Desync(desync::Command),
     /// Run one load generator shard of a scenario that spans many machines.
     #[cfg(feature = "lab")]
     Load(load::Arguments),
@@ -70,7 +98,14 @@ pub enum Command {
 pub fn execute_command(command: Command) -> anyhow::Result<ExitCode> {
     match command {
         Command::Serve(arguments) => serve::execute_command(*arguments),
+        Command::Probe(arguments) => probe::execute_command(arguments),
+        Command::Room(command) => room::execute_command(command),
+        Command::Results(command) => results::execute_command(command),
+        Command::Webhooks(arguments) => webhooks::execute_command(arguments),
+        Command::Doctor(arguments) => doctor::execute_command(arguments),
+        Command::Server(command) => servers::execute_command(command),
         Command::Status(arguments) => status::execute_command(arguments),
+        Command::Recover(arguments) => recover::execute_command(arguments),
         #[cfg(feature = "lab")]
         Command::Demo(arguments) => demo::execute_command(arguments),
         #[cfg(feature = "lab")]
@@ -91,6 +126,7 @@ pub fn execute_command(command: Command) -> anyhow::Result<ExitCode> {
         Command::Simulate(arguments) => simulate::execute_command(arguments),
         #[cfg(feature = "lab")]
         Command::Check(arguments) => check::execute_command(arguments),
+        Command::Desync(command) => desync::execute_command(command),
         Command::Replay(arguments) => replay::execute_command(arguments),
     }
 }

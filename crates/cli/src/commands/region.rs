@@ -1,12 +1,11 @@
 //! `framelog region`: a test on many machines, each with one server and the players of the rooms that it leads.
 
 use std::net::{IpAddr, Ipv4Addr};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 
 use anyhow::Context;
 use framelog_runner::{MachineOptions, RegionOptions, RegionPlan, RegionReport, install_signal_handlers, run_machine};
-use framelog_scenario::convert_s_to_us;
 
 use crate::options::{ScenarioOptions, check_output_directory, parse_address};
 
@@ -28,9 +27,9 @@ pub struct RunArguments {
     /// This machine's index in --hosts, from 0.
     #[arg(long)]
     index: usize,
-    /// When warm-up starts, in seconds since 1970. The servers start at once, and form their cluster until then.
-    #[arg(long, value_name = "SECONDS")]
-    start_unix_s: f64,
+    /// How long to wait for all machines, and then for all their servers to be ready.
+    #[arg(long, value_name = "SECONDS", default_value_t = 120)]
+    start_timeout_s: u32,
     /// The mean number of live rooms over all machines [default: the size's rooms / servers]
     #[arg(long, value_name = "COUNT")]
     rooms_per_machine: Option<u16>,
@@ -43,7 +42,7 @@ pub struct RunArguments {
     /// The load generator processes of each machine [default: the size's load_generator_cores / servers]
     #[arg(long, value_name = "COUNT")]
     shards: Option<u8>,
-    /// The first UDP port for players. Servers use the ports from 100 above it, and the API the TCP port 200 above it.
+    /// The first UDP port for players. Servers use the ports from 100 above it, and the API and the coordinator the one 200 above it.
     #[arg(long, value_name = "PORT", default_value_t = 7700)]
     first_port: u16,
     /// The servers' secret, of 16 or more bytes.
@@ -68,6 +67,12 @@ pub struct MergeArguments {
     /// Write the report as JSON to this file.
     #[arg(long, value_name = "FILE")]
     report: Option<PathBuf>,
+    /// Plot the machines' time series as SVG in this file.
+    #[arg(long, value_name = "FILE")]
+    plot: Option<PathBuf>,
+    /// Write those series as CSV to this file, with a row for each machine and second.
+    #[arg(long, value_name = "FILE")]
+    series: Option<PathBuf>,
 }
 
 fn parse_host(text: &str) -> Result<Ipv4Addr, String> {
@@ -90,7 +95,6 @@ fn execute_run(arguments: RunArguments) -> anyhow::Result<()> {
     let region_options = RegionOptions {
         hosts: arguments.hosts,
         first_port: arguments.first_port,
-        start_unix_us: convert_s_to_us(arguments.start_unix_s),
         rooms_per_machine: arguments.rooms_per_machine.map(usize::from),
         thread_count: arguments.threads,
         shards_per_machine: arguments.shards.map(usize::from),
@@ -99,6 +103,7 @@ fn execute_run(arguments: RunArguments) -> anyhow::Result<()> {
     let machine_options = MachineOptions {
         program: std::env::current_exe()?,
         machine_index: arguments.index,
+        start_timeout_us: u64::from(arguments.start_timeout_s) * 1_000_000,
         cluster_secret: arguments.cluster_secret,
         api_key: arguments.api_key,
         work_directory: arguments.work_directory,
@@ -112,8 +117,17 @@ fn execute_merge(arguments: MergeArguments) -> anyhow::Result<ExitCode> {
     let merged = RegionReport::merge_files(&arguments.machine_files)?;
     print!("{merged}");
     if let Some(path) = &arguments.report {
-        let text = serde_json::to_string_pretty(&merged)? + "\n";
-        std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))?;
+        write_text(path, serde_json::to_string_pretty(&merged)? + "\n")?;
+    }
+    if let Some(path) = &arguments.plot {
+        write_text(path, merged.draw_plot()?)?;
+    }
+    if let Some(path) = &arguments.series {
+        write_text(path, merged.format_series())?;
     }
     Ok(if merged.report.passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn write_text(path: &Path, text: String) -> anyhow::Result<()> {
+    std::fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
 }

@@ -9,6 +9,7 @@ use anyhow::{Context, ensure};
 use framelog_arena::Arena;
 use framelog_client::{FrameInputs, MissedReason, ReplaySession, Request, RequestSource, SeatInput};
 use framelog_protocol::{Phase, Replay};
+use framelog_server::api::TimelineResponse;
 use serde_json::json;
 
 /// The largest file that a room can produce is below this: four hours of 1,024 changing bytes at 120 Hz.
@@ -146,12 +147,16 @@ fn summarize_replay(file: &[u8], simulates_arena: bool) -> anyhow::Result<serde_
     let seats = missed_counts.iter().map(|[late, absent, left]| {
         json!({ "late_frame_count": late, "absent_frame_count": absent, "left_frame_count": left })
     });
+    let report = history.build_report();
+    let find_player = |seat: usize| report.as_ref()?.seats[seat].player_id.as_deref();
     let mut summary = json!({
         "room_id": room_id.to_string(),
         "seat_count": settings.seat_count,
         "tick_hz": settings.tick_hz,
         "input_bytes": settings.input_bytes,
         "metadata": history.get_creation().metadata,
+        "players": (0..settings.seat_count).map(find_player).collect::<Vec<_>>(),
+        "timeline": report.as_ref().map(TimelineResponse::from),
         "frame_count": history.get_frame_count(),
         "is_partial": end.is_none(),
         "end_reason": end.map(|end| end.reason),

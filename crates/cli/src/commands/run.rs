@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
-use framelog_runner::{ExternalCluster, RunOptions, run_scenario, run_scenario_on_external_cluster};
+use framelog_runner::{ExternalCluster, PlayerNetwork, RunOptions, run_scenario, run_scenario_on_external_cluster};
 
 use crate::options::{ReportOptions, ScenarioOptions, parse_address};
 use crate::progress::ProgressDisplay;
@@ -31,6 +31,9 @@ pub struct Arguments {
     /// The faults that were done to the cluster at --api. The file is read when the run has ended.
     #[arg(long, value_name = "FILE", requires = "api")]
     timeline: Option<PathBuf>,
+    /// Local addresses that the servers can reach. Each player gets one, and all share a few batched sockets.
+    #[arg(long, value_name = "CIDR", default_value_t)]
+    player_network: PlayerNetwork,
     /// More flags of `framelog serve` for each server.
     #[arg(last = true, value_name = "SERVER_FLAGS", conflicts_with = "api")]
     server_arguments: Vec<String>,
@@ -46,6 +49,7 @@ pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
         program: std::env::current_exe()?,
         scenario,
         size,
+        player_network: arguments.player_network,
         record_directory: arguments.record,
         log_directory: arguments.logs,
         server_arguments: arguments.server_arguments,

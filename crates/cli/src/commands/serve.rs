@@ -1,5 +1,7 @@
 //! `framelog serve`
 
+mod resource_limits;
+
 use std::process::ExitCode;
 use std::sync::Arc;
 
@@ -8,9 +10,11 @@ pub use framelog_server::ServeOptions as Arguments;
 
 pub fn execute_command(arguments: Arguments) -> anyhow::Result<ExitCode> {
     crate::allocator::configure_for_small_pages();
+    resource_limits::raise_resource_limits()?;
     let config = arguments.resolve()?;
-    // Stretching a passphrase has used 19 MiB.
+    // Stretching a passphrase has used 7 MiB.
     crate::allocator::release_freed_memory();
+    crate::allocator::start_pools();
     framelog_server::run(config, Arc::new(DirectIo))?;
     Ok(ExitCode::SUCCESS)
 }

@@ -1,11 +1,11 @@
-//! The log of the API requests that take a match or a seat from its players.
+//! The audit lines of the API requests that change something.
 
 use crate::directory::build_room_request;
 use crate::hosts::Hosts;
 use crate::support::wait_until;
 
 #[test]
-fn kicks_seat_tokens_and_ends_are_logged_with_their_caller_and_status() {
+fn changes_are_logged_with_their_key_caller_and_status() {
     let (hosts, all_hosts) = (Hosts::new(), [1, 2, 3]);
     let _servers = all_hosts.map(|host| hosts.start_server(host, host, &all_hosts));
     hosts.wait_for_cluster(&all_hosts);
@@ -19,13 +19,14 @@ fn kicks_seat_tokens_and_ends_are_logged_with_their_caller_and_status() {
     wait_until("the kick succeeds", || client.kick_seat(room_id.parse().unwrap(), 1, Some(0)).is_ok());
     let token = client.create_seat_token(room_id.parse().unwrap(), 0, false).unwrap().token;
     wait_until("the room ends", || client.end_room(&room_id).is_ok());
-    for (action, fields) in [
-        ("kick a seat", "seat=1 generation=5 status=400"),
-        ("kick a seat", "seat=1 generation=0 status=200"),
-        ("create a seat token", "seat=0 is_backfill=false status=201"),
-        ("end a room", "status=200"),
+    for [action, detail, status] in [
+        [r#"path="/v1/rooms""#, "location=", "status=201"],
+        ["/seats/1/kick", r#"generation\": 5"#, "status=400"],
+        ["/seats/1/kick", r#"generation\": 0"#, "status=200"],
+        ["/seats/0/tokens", r#"backfill\": false"#, "status=201"],
+        ["/end", "", "status=200"],
     ] {
-        let parts = [action, "caller=127.", "api_key_index=0", &format!("room_id={room_id} {fields}")];
+        let parts = ["audit", action, detail, status, "caller=127.", r#"key="api-key[0]""#, &room_id];
         let is_expected = |line: &str| parts.iter().all(|part| line.contains(part));
         wait_until(&format!("a line has {parts:?}"), || hosts.read_log(1).lines().any(is_expected));
     }

@@ -1,5 +1,6 @@
 //! Results and replays through scale-ins, deploys, clock steps and large histories.
 
+mod object_store;
 mod pages;
 
 use std::collections::BTreeMap;

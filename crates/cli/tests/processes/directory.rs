@@ -156,19 +156,23 @@ fn creation_goes_on_with_250_ms_between_zones() {
 #[ignore = "the partition lasts 90 s"]
 fn a_room_behind_a_long_partition_is_unavailable_and_not_missing() {
     let mut cluster = start_emulated_cluster(7, 1.0);
-    let (remotes, effect) = (RemoteSet::Servers(Vec::from_iter(0..5)), PacketEffect::Drop { probability: 1.0 });
+    let request = CreateRoomRequest { join_timeout_ms: Some(600_000), ..build_room_request() };
+    let room_id = retry_request(|| cluster.get_api_client(6).create_room(&request, None)).room_id;
+    let replicas = retry_request(|| cluster.get_api_client(6).inspect_room(&room_id)).replicas;
+    let (holders, others): (Vec<_>, Vec<_>) =
+        (0..7).partition(|index| replicas.iter().any(|replica| replica.server_id as usize == *index));
+    let (remotes, effect) = (RemoteSet::Servers(others.clone()), PacketEffect::Drop { probability: 1.0 });
     let partition = Impairments(vec![Impairment::Network { remotes, direction: FaultDirection::Both, effect }]);
-    (5..7).for_each(|index| cluster.set_impairments(index, partition.clone()));
-    sleep(Duration::from_secs(10));
-    let room_id = retry_request(|| cluster.get_api_client(6).create_room(&build_room_request(), None)).room_id;
-    sleep(Duration::from_secs(80));
-    let get_error_code = |cluster: &LocalCluster, room_id| match cluster.get_api_client(0).inspect_room(room_id) {
+    holders.iter().for_each(|index| cluster.set_impairments(*index, partition.clone()));
+    sleep(Duration::from_secs(90));
+    let get_error_code = |cluster: &LocalCluster, room_id| match cluster.get_api_client(others[0]).inspect_room(room_id)
+    {
         Err(ApiCallError::Refused { detail, .. }) => detail.code,
         result => panic!("room {room_id} got {result:?}"),
     };
     assert_eq!(get_error_code(&cluster, &room_id), "unreachable_server");
-    (5..7).for_each(|index| cluster.set_impairments(index, Impairments::default()));
-    retry_request(|| cluster.get_api_client(0).inspect_room(&room_id));
+    holders.iter().for_each(|index| cluster.set_impairments(*index, Impairments::default()));
+    retry_request(|| cluster.get_api_client(others[0]).inspect_room(&room_id));
     sleep(Duration::from_secs(10));
     assert_eq!(get_error_code(&cluster, "0123456789abcdef"), "room_not_found");
 }

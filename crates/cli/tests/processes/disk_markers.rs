@@ -152,6 +152,17 @@ fn the_right_volume_is_verified_after_a_start_on_an_empty_one() {
     matches.finish(cluster.get_api_client(2));
 }
 
+#[test]
+fn the_right_disks_resume_their_matches_after_reboots_and_a_start_on_backups() {
+    let (mut cluster, matches) = kill_servers_after_backup();
+    (0..3).for_each(|index| cluster.power_off_server(index));
+    (0..2).for_each(|index| cluster.start_server(index, BACKUP).unwrap());
+    assert!(cluster.get_api_client(0).inspect_room(&matches.room_ids[0]).is_err());
+    (0..3).for_each(|index| cluster.start_server(index, NEWEST_DISK).unwrap());
+    matches.set_online(|_| true);
+    matches.finish(cluster.get_api_client(2));
+}
+
 /// Starts the servers on `disks`, and waits until each room is reported as lost. Returns the partial replays' lengths.
 fn lose_matches(cluster: &mut LocalCluster, matches: &WholeMatches, disks: [RestartDisk; 3]) -> Vec<usize> {
     (0..3).for_each(|index| cluster.start_server(index, disks[index]).unwrap());
@@ -175,19 +186,28 @@ fn three_restored_disks_end_their_matches_explicitly() {
     matches.set_online(|_| true);
     matches.wait_for_final_state(SessionState::Failed(SessionError::Refused(Refusal::RoomLost)));
     cluster.wait_until_ready().unwrap();
-    assert_eq!(sum_metric(&cluster, &[0, 1, 2], "framelog_lost_rooms_total"), ROOM_COUNT as u64);
     let api_client = cluster.get_api_client(1);
+    wait_until("the feed has the lost rooms", || {
+        let page = api_client.read_results(&ReadResultsRequest::default());
+        page.is_ok_and(|page| page.has_gap && matches.room_ids.iter().all(|room_id| page.lost_rooms.contains(room_id)))
+    });
+    wait_until("each loss is counted", || {
+        sum_metric(&cluster, &[0, 1, 2], "framelog_lost_rooms_total") == ROOM_COUNT as u64
+    });
     assert!(api_client.read_results(&ReadResultsRequest::default()).unwrap().rooms.is_empty());
     let listed_rooms = api_client.list_rooms(&ListRoomsRequest::default()).unwrap().rooms;
-    assert!(listed_rooms.iter().all(|room| matches.room_ids.contains(&room.room_id)), "{listed_rooms:?}");
+    assert_eq!(listed_rooms, []);
 }
 
 #[test]
 fn two_restored_disks_change_no_frame_and_the_result_wins_once_a_newest_disk_returns() {
     let (mut cluster, matches) = kill_servers_after_backup();
     let short_counts = lose_matches(&mut cluster, &matches, [BACKUP, BACKUP, INTACT]);
-    cluster.start_server(0, NEWEST_DISK).unwrap();
     let api_client = cluster.get_api_client(2).clone();
+    let count_listed_rooms = || api_client.list_rooms(&ListRoomsRequest::default()).ok().map(|page| page.rooms.len());
+    wait_until("no lost room is listed", || count_listed_rooms() == Some(0));
+    cluster.start_server(0, NEWEST_DISK).unwrap();
+    wait_until("the rooms are listed again", || count_listed_rooms() == Some(ROOM_COUNT));
     wait_until("the rooms run", || matches.room_ids.iter().all(|room_id| api_client.inspect_room(room_id).is_ok()));
     matches.set_online(|_| true);
     matches.finish(&api_client);

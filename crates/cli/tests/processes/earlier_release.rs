@@ -10,7 +10,8 @@ use framelog_runner::{ChildProcess, ClusterOptions, LocalCluster};
 use framelog_scenario::RestartDisk;
 use serde_json::{Value, json};
 
-use crate::support::{PROGRAM, wait_until};
+use crate::registry_commands::run_command;
+use crate::support::{PROGRAM, call_api, wait_until};
 
 const RELEASE: &str = "96f8036a";
 
@@ -32,8 +33,12 @@ struct ReleaseMatch {
 
 impl ReleaseMatch {
     fn start(cluster: &LocalCluster, idempotency_key: &str) -> Self {
+        Self::start_with(cluster, || Self::create_room(cluster, idempotency_key))
+    }
+
+    fn start_with(cluster: &LocalCluster, create_room: impl FnOnce() -> Value) -> Self {
         let game_path = build_release("minimal_game");
-        let room = Self::create_room(cluster, idempotency_key);
+        let room = create_room();
         let room_id = room["room_id"].as_str().unwrap().to_owned();
         let spectator_token = cluster.get_api_client(0).create_spectator_token(room_id.parse().unwrap(), 1000).unwrap();
         let tokens = room["tokens"].as_array().unwrap().iter().map(|token| token.as_str().unwrap());
@@ -99,8 +104,14 @@ fn start_servers(cluster: &mut LocalCluster, indices: impl IntoIterator<Item = u
 #[test]
 #[ignore = "builds a game from the git history"]
 fn a_game_of_the_release_plays_through_a_failover_and_both_kinds_of_recovery() {
-    let mut cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
-    let release_match = ReleaseMatch::start(&cluster, "match");
+    // With gateways, the tokens have a field that the earlier game must skip.
+    let mut cluster =
+        LocalCluster::start(ClusterOptions { has_gateways: true, ..ClusterOptions::new(PROGRAM, 3) }).unwrap();
+    // So has entry 0, with players.
+    let request = json!({"seat_count": 3, "tick_hz": 60, "input_bytes": 4, "players": ["ann", "bob", "cy"]});
+    let request = serde_json::from_value(request).unwrap();
+    let release_match =
+        ReleaseMatch::start_with(&cluster, || json!(cluster.get_api_client(0).create_room(&request, None).unwrap()));
     release_match.play_for_one_second(&cluster);
 
     let leader_index = cluster.find_leader(&release_match.room_id).unwrap();
@@ -122,6 +133,25 @@ fn a_game_of_the_release_plays_through_a_failover_and_both_kinds_of_recovery() {
     std::thread::sleep(Duration::from_secs(2));
     start_servers(&mut cluster, 0..3);
     release_match.play_for_one_second(&cluster);
+    release_match.finish(&cluster);
+}
+
+#[test]
+#[ignore = "builds a game from the git history"]
+fn a_game_of_the_release_plays_through_the_backends_pause_to_a_verdict() {
+    let cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
+    let release_match = ReleaseMatch::start(&cluster, "ranked");
+    let post_request = |action: &str, body: Value| {
+        let path = format!("/v1/rooms/{}/{action}", release_match.room_id);
+        wait_until(&path, || matches!(call_api(&cluster, 0, &path, Some(body.clone())).0, 200 | 201));
+    };
+    post_request("referee-tokens", json!({}));
+    release_match.play_for_one_second(&cluster);
+    post_request("pause", json!({}));
+    std::thread::sleep(Duration::from_secs(2));
+    post_request("resume", json!({}));
+    release_match.play_for_one_second(&cluster);
+    post_request("verdict", json!({"frame": 30, "text": "draw"}));
     release_match.finish(&cluster);
 }
 
@@ -159,4 +189,48 @@ fn deep_a_cluster_of_the_release_is_upgraded_while_its_matches_run() {
         release_match.play_for_one_second(&cluster);
         release_match.finish(&cluster);
     }
+}
+
+/// Server `lost_id` is gone at the upgrade. If it is a seed, the founding waits for it, and otherwise the import.
+fn upgrade_without_server(server_count: usize, lost_id: usize) {
+    let directory = tempfile::tempdir().unwrap();
+    let program_path = directory.path().join("framelog");
+    symlink(build_release("framelog"), &program_path).unwrap();
+    let mut cluster = LocalCluster::start(ClusterOptions::new(&program_path, server_count)).unwrap();
+    let keys = Vec::from_iter((0..20).map(|index| index.to_string()));
+    let room_ids = Vec::from_iter(keys.iter().map(|key| ReleaseMatch::create_room(&cluster, key)["room_id"].take()));
+    let ended_ids = Vec::from_iter(room_ids[..10].iter().map(|room_id| room_id.as_str().unwrap()));
+    ended_ids.iter().for_each(|room_id| _ = cluster.get_api_client(0).end_room(room_id));
+    let replays = Vec::from_iter(ended_ids.iter().map(|id| cluster.get_api_client(0).download_replay(id).unwrap()));
+
+    (0..server_count).for_each(|index| cluster.kill_server(index));
+    std::fs::remove_file(&program_path).unwrap();
+    symlink(PROGRAM, &program_path).unwrap();
+    let remaining_ids = || (0..server_count).filter(|index| *index != lost_id);
+    // The import outlasts a restart.
+    for _ in 0..2 {
+        remaining_ids().for_each(|index| cluster.kill_server(index));
+        start_servers(&mut cluster, remaining_ids());
+        let request = serde_json::from_value(json!({"seat_count": 3, "tick_hz": 60, "input_bytes": 4})).unwrap();
+        wait_until("a creation names the command", || {
+            let error =
+                cluster.get_api_client(0).create_room(&request, Some("0")).expect_err("the import has not waited");
+            error.to_string().contains("framelog recover")
+        });
+    }
+    run_command(&cluster, 0, &format!("recover --lost-servers {lost_id}")).unwrap();
+    for (key, room_id) in keys.iter().zip(&room_ids) {
+        assert_eq!(&ReleaseMatch::create_room(&cluster, key)["room_id"], room_id);
+    }
+    for (room_id, replay) in ended_ids.iter().zip(replays) {
+        assert_eq!(cluster.get_api_client(1).download_replay(room_id).unwrap(), replay);
+    }
+    ReleaseMatch::create_room(&cluster, "new key");
+}
+
+#[test]
+#[ignore = "builds a server from the git history"]
+fn deep_an_upgrade_without_one_server_takes_one_command() {
+    upgrade_without_server(4, 2);
+    upgrade_without_server(5, 4);
 }

@@ -3,14 +3,17 @@
 use std::fs::File;
 use std::io::{ErrorKind, Read, Write};
 use std::net::TcpStream;
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use framelog_protocol::{HELLO_BYTES, PacketKind};
-use framelog_runner::{ClusterOptions, LocalCluster};
+use framelog_runner::{ChildProcess, ClusterOptions, LocalCluster};
 use rustix::fs::{Mode, OFlags};
 use rustix::process::{Pid, Signal};
 use tempfile::TempDir;
 
+use crate::directory::build_room_request;
+use crate::hosts::Hosts;
 use crate::live_match::LiveMatch;
 use crate::support::{PROGRAM, wait_until};
 
@@ -112,4 +115,86 @@ fn the_gateway_closes_a_connection_that_gets_answers_without_a_token() {
         assert!(start.elapsed() < Duration::from_secs(25), "the connection is still open");
     }
     assert!(received.windows(3).any(|bytes| bytes == [0x82, 2, PacketKind::VersionMismatch as u8]));
+}
+
+/// Starts the server of `host`, one of three, as the last argument of `wrapper`.
+fn start_wrapped_server(hosts: &Hosts, host: u8, wrapper: &[&str]) -> ChildProcess {
+    let (server_command, mut command) = (hosts.build_command(host, host, &[1, 2, 3]), Command::new(wrapper[0]));
+    command.args(&wrapper[1..]).arg(server_command.get_program()).args(server_command.get_args());
+    command.envs(server_command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    command.current_dir(&hosts.directory);
+    command.stderr(File::create(hosts.directory.path().join(format!("{host}.log"))).unwrap());
+    ChildProcess::spawn(command, &[]).unwrap()
+}
+
+#[test]
+fn low_soft_resource_limits_do_not_stop_a_server() {
+    let hosts = Hosts::new();
+    let _servers =
+        [1, 2, 3].map(|host| start_wrapped_server(&hosts, host, &["prlimit", "--nofile=64:", "--fsize=4096:"]));
+    hosts.wait_for_cluster(&[1, 2, 3]);
+    let _streams = Vec::from_iter((0..100).map(|_| TcpStream::connect(hosts.get_address(1, 7900)).unwrap()));
+    hosts.get_client(1).create_room(&build_room_request(), None).unwrap();
+}
+
+#[test]
+fn a_low_hard_resource_limit_stops_the_start_with_its_name() {
+    for (argument, expected_text) in [("--nofile=256", "LimitNOFILE) is 256"), ("--fsize=9999", "LimitFSIZE) is 9999")]
+    {
+        let hosts = Hosts::new();
+        let mut server = start_wrapped_server(&hosts, 1, &["prlimit", argument]);
+        wait_until("the server exits", || server.poll_exit().is_some());
+        assert!(hosts.read_log(1).contains(expected_text), "{}", hosts.read_log(1));
+    }
+}
+
+#[test]
+fn a_resource_limit_on_memory_lowers_the_default_capacity() {
+    let hosts = Hosts::new();
+    let _server = start_wrapped_server(&hosts, 1, &["prlimit", &format!("--data={}", 90 * (6 << 20))]);
+    wait_until("the capacity is logged", || hosts.read_log(1).contains("max_rooms_per_thread="));
+    assert!(hosts.read_log(1).contains("max_rooms_per_thread=90"), "{}", hosts.read_log(1));
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_file_system_without_a_size_is_not_full() {
+    let hosts = Hosts::new();
+    let servers = [1, 2, 3].map(|host| {
+        let script = format!(r#"mkdir {host} && mount -t tmpfs -o size=0 none {host} && exec "$@""#);
+        start_wrapped_server(&hosts, host, &["unshare", "--mount", "sh", "-c", &script, "sh"])
+    });
+    hosts.wait_for_cluster(&[1, 2, 3]);
+    let room = hosts.get_client(1).create_room(&build_room_request(), None).unwrap();
+    hosts.get_client(1).end_room(&room.room_id).unwrap();
+    let data_directory = format!("/proc/{}/root{}/1", servers[0].get_pid(), hosts.directory.path().display());
+    wait_until("the replay is on the disk", || {
+        let output = Command::new("find").args([&data_directory, "-name", "*.pack", "-size", "+0"]).output().unwrap();
+        !output.stdout.is_empty()
+    });
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_disk_with_few_free_inodes_causes_the_warning_of_a_full_one() {
+    let hosts = Hosts::new();
+    let script = r#"mkdir 1 && mount -t tmpfs -o size=1g,nr_inodes=1000 none 1 && mkdir 1/other &&
+        (cd 1/other && touch $(seq 920)) && exec "$@""#;
+    let _server = start_wrapped_server(&hosts, 1, &["unshare", "--mount", "sh", "-c", script, "sh"]);
+    wait_until("the warning is logged", || hosts.read_log(1).contains("free space or inodes"));
+}
+
+#[test]
+fn the_api_and_the_gateway_have_the_largest_backlog() {
+    let cluster =
+        LocalCluster::start(ClusterOptions { has_gateways: true, ..ClusterOptions::new(PROGRAM, 3) }).unwrap();
+    let expected = std::fs::read_to_string("/proc/sys/net/core/somaxconn").unwrap();
+    let pid = Pid::from_raw(cluster.get_pid(0).unwrap() as i32).unwrap();
+    // A stopped server accepts nothing, so the connections stay in the backlog.
+    rustix::process::kill_process(pid, Signal::STOP).unwrap();
+    for address in [cluster.get_api_address(0), cluster.get_gateway_address(0)] {
+        let connect = |_| TcpStream::connect_timeout(&address, Duration::from_secs(5));
+        let streams = (0..expected.trim().parse::<usize>().unwrap().min(300)).map(connect);
+        streams.collect::<std::io::Result<Vec<_>>>().unwrap();
+    }
 }

@@ -34,7 +34,13 @@ fn two_clusters_stay_apart_when_one_reuses_the_address_of_a_dead_seed() {
     hosts.wait_for_cluster(&[1, 2, 3, 4]);
     old_servers.pop();
     hosts.wipe_disk(4);
-    let _new_servers = [4, 5, 6].map(|host| hosts.start_server(host, host, &[4]));
+    // A seed with an empty disk would join the cluster that greets it, so the new cluster is founded at host 7.
+    let [seed, _second, _third] = [7, 5, 6].map(|host| hosts.start_server(host, host, &[7]));
+    hosts.wait_for_cluster(&[7, 5, 6]);
+    drop(seed);
+    std::fs::rename(hosts.directory.path().join("7"), hosts.directory.path().join("4")).unwrap();
+    let _moved_seed = hosts.start_server(4, 7, &[4]);
+    wait_until("host 4 has been greeted", || hosts.read_log(4).contains("ignoring a server of another cluster"));
     hosts.wait_for_cluster(&[1, 2, 3]);
     // A server without a disk knows only its seeds, one of which now belongs to the other cluster.
     old_servers.pop();
@@ -43,7 +49,34 @@ fn two_clusters_stay_apart_when_one_reuses_the_address_of_a_dead_seed() {
     sleep(CONTACT_DURATION);
     hosts.wait_for_cluster(&[1, 2, 3]);
     hosts.wait_for_cluster(&[4, 5, 6]);
-    assert!(hosts.read_log(4).contains("ignoring a server of another cluster"));
+}
+
+#[test]
+fn new_servers_whose_only_seed_has_the_address_of_a_dead_seed_found_no_second_cluster() {
+    let hosts = Hosts::new();
+    let mut old_servers = Vec::from([1, 2, 3, 4].map(|host| hosts.start_server(host, host, &[1, 2, 4])));
+    hosts.wait_for_cluster(&[1, 2, 3, 4]);
+    old_servers.pop();
+    hosts.wipe_disk(4);
+    let _new_servers = [4, 5, 6].map(|host| hosts.start_server(host, host + 10, &[4]));
+    hosts.wait_for_cluster(&[1, 2, 3, 4, 5, 6]);
+}
+
+#[test]
+fn servers_that_never_bootstrap_join_a_cluster_but_found_none() {
+    let hosts = Hosts::new();
+    let start_server = |host| {
+        let mut command = hosts.build_command(host, host, &[1]);
+        command.args(["--bootstrap", "never"]);
+        ChildProcess::spawn(command, &[]).unwrap()
+    };
+    let [seed, _second, _third] = [1, 2, 3].map(start_server);
+    wait_until("the seed answers", || hosts.get_client(1).fetch_status().is_ok());
+    sleep(CONTACT_DURATION);
+    assert_eq!([1, 2, 3].map(|host| hosts.read_metric(host, "framelog_registry_joined")), [0.0; 3]);
+    drop(seed);
+    let _seed = hosts.start_server(1, 1, &[1]);
+    hosts.wait_for_cluster(&[1, 2, 3]);
 }
 
 #[test]
@@ -128,14 +161,17 @@ fn peer_datagrams_have_no_effect_on_a_restarted_server_or_another_server() {
 }
 
 #[test]
-fn a_server_with_an_empty_disk_rejoins_through_its_peers_while_the_seed_is_down() {
+fn a_server_with_an_empty_disk_joins_no_cluster_until_one_of_its_seeds_runs() {
     let hosts = Hosts::new();
     let [seed, _second, _third, fourth] = [1, 2, 3, 4].map(|host| hosts.start_server(host, host, &[1]));
     hosts.wait_for_cluster(&[1, 2, 3, 4]);
     drop((seed, fourth));
     hosts.wipe_disk(4);
     let _fourth = hosts.start_server(4, 4, &[1]);
-    hosts.wait_for_cluster(&[2, 3, 4]);
+    hosts.wait_for_cluster(&[2, 3]);
+    assert!(!hosts.get_client(4).is_ready());
+    let _seed = hosts.start_server(1, 1, &[1]);
+    hosts.wait_for_cluster(&[1, 2, 3, 4]);
 }
 
 /// Hosts 1 to 3 restart with empty disks and `later_seeds`, while hosts 4 and 5 keep `seeds`.
@@ -143,13 +179,23 @@ fn assert_wiped_seeds_rejoin(seeds: &[u8], later_seeds: &[u8]) {
     let (hosts, wiped_hosts, all_hosts) = (Hosts::new(), [1, 2, 3], [1, 2, 3, 4, 5]);
     let seed_servers = wiped_hosts.map(|host| hosts.start_server(host, host, seeds));
     let _other_servers = [4, 5].map(|host| hosts.start_server(host, host, seeds));
-    hosts.wait_for_cluster(&all_hosts);
+    // A founding needs every seed.
+    let removed_seed = seeds.contains(&9).then(|| hosts.start_server(9, 9, seeds));
+    hosts.wait_for_cluster(&Vec::from_iter(all_hosts.into_iter().chain(removed_seed.as_ref().map(|_| 9))));
+    if let Some(mut server) = removed_seed {
+        server.send_signal(rustix::process::Signal::TERM);
+        wait_until("host 9 has drained", || server.poll_exit().is_some());
+    }
     drop(seed_servers);
     wiped_hosts.into_iter().for_each(|host| hosts.wipe_disk(host));
     hosts.wait_for_cluster(&[4, 5]);
     let _seed_servers = wiped_hosts.map(|host| hosts.start_server(host, host, later_seeds));
     wait_until("the first seed is ready", || hosts.get_client(1).fetch_status().is_ok_and(|status| status.is_ready));
-    assert_eq!(hosts.get_client(1).fetch_status().unwrap().nodes.len(), all_hosts.len());
+    let nodes = hosts.get_client(1).fetch_status().unwrap().nodes;
+    assert_eq!(
+        nodes.iter().filter(|node| node.node.client_address.ip() != hosts.get_address(9, 0).ip()).count(),
+        all_hosts.len()
+    );
     hosts.wait_for_cluster(&all_hosts);
 }
 

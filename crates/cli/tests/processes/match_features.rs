@@ -172,8 +172,7 @@ fn ready_signal_commands_a_backfill_and_the_outcome_each_survive_a_failover() {
     game.players[2].session.submit_outcome(0, "draw").unwrap();
     play_until(&mut game.players, "the match ends", |players| players.iter().all(|player| player.session.is_closed()));
     let result = game.call_api("/result", None).1;
-    let outcome =
-        json!({"frame": 0, "text": "draw", "agreeing_seats": [0, 1], "differing_seats": [], "silent_seats": []});
+    let outcome = json!({"frame": 0, "text": "draw", "decided_by": "players", "agreeing_seats": [0, 1], "differing_seats": [], "silent_seats": []});
     assert_eq!((&result["end_reason"], &result["outcome"]), (&json!("completed"), &outcome));
 
     let Player { session, commands, second_seat_inputs, .. } = &game.players[0];
@@ -267,7 +266,7 @@ fn c_clients_decide_a_match_by_commands_through_a_failover() {
 
 #[test]
 #[ignore = "waits 2 s for a subscription to end; the client's tests cover it on virtual time"]
-fn two_restarted_servers_recover_after_a_kick_that_no_roommate_has_received() {
+fn two_restarted_servers_recover_after_a_kick_that_no_other_player_has_received() {
     let mut game = Match::create(2, json!({"features": ["ready_signal"]}));
     game.tokens.clone().iter().for_each(|token| game.add_player(token));
     play_until(&mut game.players, "both players have joined", |players| {

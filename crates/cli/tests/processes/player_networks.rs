@@ -1,6 +1,8 @@
 //! Players on IPv4-only, IPv6-only and NAT64 networks, and servers that change their addresses.
 
+mod broken_paths;
 mod hosts;
+mod lag_reports;
 mod services;
 
 use std::process::Stdio;

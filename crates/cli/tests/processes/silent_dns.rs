@@ -19,10 +19,13 @@ fn silent_dns_delays_no_literal_seed_match_or_exit() {
 }
 
 fn run_cluster_with_silent_resolver() {
+    // A first start needs every seed, so the names are added to a founded cluster.
+    let mut cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 4)).unwrap();
+    (0..4).for_each(|index| cluster.kill_server(index));
     let (resolver, start) = (UdpSocket::bind("127.0.0.1:53").unwrap(), Instant::now());
-    let server_arguments = vec!["--seeds=first.framelog.test:7800,second.framelog.test:7800".to_owned()];
-    let mut cluster =
-        LocalCluster::start(ClusterOptions { server_arguments, ..ClusterOptions::new(PROGRAM, 4) }).unwrap();
+    cluster.add_server_argument("--seeds=first.framelog.test:7800,second.framelog.test:7800".to_owned());
+    (0..4).for_each(|index| cluster.start_server(index, Default::default()).unwrap());
+    cluster.wait_until_ready().unwrap();
     let mut live_match = LiveMatch::start(&cluster);
     cluster.terminate_server(3);
     wait_until("the server exits", || cluster.poll_exit().inspect(|exit| assert!(exit.1.success())).is_some());

@@ -1,4 +1,4 @@
-//! Servers that stop for 40 ms in every 290: too little for a suspicion or for ill health.
+//! Servers that stop for 40 ms in every 290: enough for a suspicion, but too little for ill health.
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
@@ -34,9 +34,10 @@ fn slow_servers_during(cluster: &LocalCluster, server_indices: &[usize], action:
     });
 }
 
+/// A server counts as slow only beside peers with at most half of its lateness, so those need idle CPUs.
 #[test]
 #[ignore = "takes 30 s"]
-fn a_room_leaves_a_slow_server_once_and_stays_if_all_are_slow() {
+fn timed_a_room_leaves_a_slow_server_once_and_stays_if_all_are_slow() {
     let cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
     let room = cluster.get_api_client(0).create_room(&build_request(None, Some(2)), None).unwrap();
     let mut live_match = LiveMatch::join(&room.tokens);
@@ -45,17 +46,28 @@ fn a_room_leaves_a_slow_server_once_and_stays_if_all_are_slow() {
         let lines = metrics.lines().filter(|line| line.starts_with("framelog_leadership_transfers_total"));
         lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
     };
+    let count_returns = || {
+        let path = format!("/v1/rooms/{}/timeline", room.room_id);
+        let timeline: serde_json::Value = cluster.get_api_client(0).fetch_json(&path).unwrap();
+        let is_return = |event: &&serde_json::Value| event["type"] == "leader_changed" && event["server_id"] == 2;
+        timeline["events"].as_array().unwrap().iter().filter(is_return).count()
+    };
     slow_servers_during(&cluster, &[0, 1, 2], || live_match.play_for(Duration::from_secs(8)));
     assert_eq!(count_transfers(), 0);
+    let earlier_return_count = count_returns();
 
     slow_servers_during(&cluster, &[2], || {
         let start = Instant::now();
-        live_match.play_until("the slow server has handed the room over", || count_transfers() > 0);
+        live_match.play_until("the room has left the slow server", || {
+            cluster.find_leader(&room.room_id).is_some_and(|index| index != 2)
+        });
         println!("the room moved after {:?}", start.elapsed());
         live_match.play_for(Duration::from_secs(6));
     });
     assert!(std::fs::read_to_string(cluster.get_log_path(2)).unwrap().contains("slower than its peers"));
     assert_ne!(cluster.find_leader(&room.room_id), Some(2));
-    assert_eq!(count_transfers(), 1);
+    // An election moves the room without a transfer.
+    assert!(count_transfers() <= 1);
+    assert_eq!(count_returns(), earlier_return_count);
     live_match.play_until("the leadership has returned", || cluster.find_leader(&room.room_id) == Some(2));
 }

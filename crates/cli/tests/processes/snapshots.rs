@@ -1,6 +1,7 @@
 //! Joins from snapshots: 60 Hz games with a 64 KiB state and a 2 ms step, at 60 ms RTT. `--nocapture` prints the times.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32};
 use std::sync::{Arc, Mutex};
@@ -9,7 +10,7 @@ use std::time::Duration;
 
 use framelog_client::{Observer, Request, RequestSource, SeatInput, Session, SessionConfig, SessionState};
 use framelog_protocol::{Transfer, extend_chain_hash};
-use framelog_runner::{ClusterOptions, LocalCluster};
+use framelog_runner::{ClusterOptions, LocalCluster, ScenarioClock, StallProbes, get_unix_time_us};
 use serde_json::json;
 
 use crate::c_example::{collect_output, compile_example, spawn_example};
@@ -21,13 +22,28 @@ const STEP_US: u64 = 2000;
 const RENDER_INTERVAL_US: u64 = 16_667;
 /// A live game has every frame that any other had confirmed 200 ms ago.
 const MAX_LIVE_LAG_FRAMES: u32 = 12;
+/// A game freezes after about 440 ms without a frame. All servers and games share one machine, which is the cause if
+/// probes outside the servers saw it stall for this long during the preceding `STALL_WINDOW_US`.
+const MIN_MACHINE_STALL_US: u64 = 250_000;
+const STALL_WINDOW_US: u64 = 1_250_000;
 
-#[derive(Default)]
 struct SharedState {
+    clock: ScenarioClock,
     state_hashes: Mutex<BTreeMap<u32, u64>>,
     confirmed_frame_count: AtomicU32,
     /// The next chunk that any player uploads gets a wrong byte.
     is_corruption_due: AtomicBool,
+}
+
+impl Default for SharedState {
+    fn default() -> Self {
+        Self {
+            clock: ScenarioClock::new(get_unix_time_us()),
+            state_hashes: Mutex::default(),
+            confirmed_frame_count: AtomicU32::default(),
+            is_corruption_due: AtomicBool::default(),
+        }
+    }
 }
 
 impl Observer for &SharedState {
@@ -40,12 +56,12 @@ impl Observer for &SharedState {
     }
 }
 
-#[derive(Clone, Copy, Debug, Default)]
+#[derive(Clone, Debug, Default)]
 struct Measurements {
     snapshot_frame: Option<u32>,
     /// From the launch until the game is live, and a player has a confirmed input.
-    live_ms: Option<u64>,
-    frozen_count: u32,
+    join_us: Option<Range<u64>>,
+    frozen_times_us: Vec<u64>,
     missed_count: u32,
     compared_state_count: u32,
 }
@@ -69,12 +85,12 @@ impl Game {
 
     fn wait_until_live(&self) {
         wait_until("the game is live", || {
-            self.thread.is_finished() || self.measurements.lock().unwrap().live_ms.is_some()
+            self.thread.is_finished() || self.measurements.lock().unwrap().join_us.is_some()
         });
     }
 
     fn stop_thread(self) -> Measurements {
-        let measurements = *self.measurements.lock().unwrap();
+        let measurements = self.measurements.lock().unwrap().clone();
         drop(self.measurements);
         self.thread.join().unwrap();
         measurements
@@ -92,6 +108,7 @@ fn play_game(
     let mut slots = vec![Vec::new(); client.session.get_config().get_slot_count()];
     let seat = client.session.get_local_seats().iter().next();
     let mut has_input = seat.is_none();
+    let launch_us = shared.clock.get_time_us() - client.get_now_us();
     while Arc::strong_count(output) > 1 {
         let (start_us, mut step_count) = (client.get_now_us(), 0);
         seat.inspect(|seat| client.session.add_local_input(*seat, &[(start_us / 300_000) as u8; 8]).unwrap());
@@ -110,7 +127,7 @@ fn play_game(
                 }
                 Request::ConfirmFrame { inputs, .. } => {
                     has_input = seat.is_none_or(|seat| matches!(inputs.get_input(seat), SeatInput::Input(_)));
-                    result.missed_count += u32::from(!has_input && result.live_ms.is_some());
+                    result.missed_count += u32::from(!has_input && result.join_us.is_some());
                 }
                 Request::ReportChecksum { frame, slot } => compare_state(shared, frame + 1, &slots[slot], &mut result),
                 Request::SerializeState { frame, slot } => {
@@ -132,10 +149,12 @@ fn play_game(
         let newest_count = shared.confirmed_frame_count.fetch_max(report.confirmed_frame_count, Relaxed);
         let is_playing = client.session.get_state() == SessionState::Playing;
         if is_playing && has_input && report.confirmed_frame_count + MAX_LIVE_LAG_FRAMES >= newest_count {
-            result.live_ms.get_or_insert(client.get_now_us() / 1000);
+            result.join_us.get_or_insert(launch_us..shared.clock.get_time_us());
         }
-        result.frozen_count += u32::from(report.is_frozen && result.live_ms.is_some());
-        *output.lock().unwrap() = result;
+        result
+            .frozen_times_us
+            .extend((report.is_frozen && result.join_us.is_some()).then(|| shared.clock.get_time_us()));
+        output.lock().unwrap().clone_from(&result);
         client.run_link_until(start_us + RENDER_INTERVAL_US - start_us % RENDER_INTERVAL_US);
     }
 }
@@ -156,13 +175,19 @@ fn create_room(seat_count: usize, frame_limit: u32) -> (LocalCluster, String, Ve
     (cluster, room.room_id, room.tokens)
 }
 
-fn check_joins(play_duration: Duration, absences_ms: &[u64], max_live_ms: u64) {
-    let ((_cluster, _, tokens), shared) = (create_room(4, 100_000), Arc::default());
+/// Returns for how long the machine was stalled.
+fn check_joins(play_duration: Duration, absences_ms: &[u64], max_live_ms: u64) -> Duration {
+    let ((_cluster, _, tokens), shared) = (create_room(4, 100_000), Arc::<SharedState>::default());
+    let probes = StallProbes::start(shared.clock, &std::env::temp_dir()).unwrap();
     let mut roommates: Vec<_> = tokens[..4].iter().map(|token| Game::launch(token, &shared, false)).collect();
     roommates.iter().for_each(Game::wait_until_live);
     sleep(play_duration);
+    let min_frame_count = (play_duration.as_micros() as u64 / RENDER_INTERVAL_US) as u32;
+    wait_until("the frames of play_duration are confirmed", || {
+        shared.confirmed_frame_count.load(Relaxed) >= min_frame_count
+    });
     roommates.pop().unwrap().stop_thread();
-    let mut live_times_ms = Vec::new();
+    let mut joins_us = Vec::new();
     for &absence_ms in absences_ms {
         sleep(Duration::from_millis(absence_ms));
         let frame_count = shared.confirmed_frame_count.load(Relaxed);
@@ -171,13 +196,28 @@ fn check_joins(play_duration: Duration, absences_ms: &[u64], max_live_ms: u64) {
         for (joiner, role) in joiners.map(Game::stop_thread).into_iter().zip(["player", "spectator"]) {
             println!("{role} launched at frame {frame_count}: {joiner:?}");
             assert!(joiner.snapshot_frame > Some(frame_count.saturating_sub(240)) && joiner.compared_state_count > 0);
-            live_times_ms.push(joiner.live_ms.unwrap());
+            joins_us.push(joiner.join_us.unwrap());
         }
     }
     let roommates: Vec<_> = roommates.into_iter().map(Game::stop_thread).collect();
     println!("roommates: {roommates:?}");
-    assert!(live_times_ms.iter().all(|live_ms| *live_ms <= max_live_ms));
-    assert!(roommates.iter().all(|roommate| roommate.frozen_count == 0));
+
+    let stalls = probes.finish().unwrap();
+    println!("{stalls:?}");
+    for join_us in joins_us {
+        let stall_us =
+            Some(stalls.sum_overlap_us(join_us.clone())).filter(|stall_us| *stall_us >= MIN_MACHINE_STALL_US);
+        let live_ms = (join_us.end - join_us.start - stall_us.unwrap_or(0)) / 1000;
+        assert!(live_ms <= max_live_ms, "the join at {join_us:?} µs took {live_ms} ms apart from the machine's stalls");
+    }
+    for &frozen_us in roommates.iter().flat_map(|roommate| &roommate.frozen_times_us) {
+        let stall_us = stalls.sum_overlap_us(frozen_us.saturating_sub(STALL_WINDOW_US)..frozen_us);
+        assert!(
+            stall_us >= MIN_MACHINE_STALL_US,
+            "a game froze at {frozen_us} µs, after machine stalls of {stall_us} µs"
+        );
+    }
+    Duration::from_micros(stalls.sum_overlap_us(0..u64::MAX))
 }
 
 /// The host may be busy. The client's tests assert the 1.5 s on virtual time.
@@ -189,7 +229,9 @@ fn relaunched_player_and_spectator_join_from_a_snapshot() {
 #[test]
 #[ignore = "takes ten minutes"]
 fn ten_minutes_into_a_match_both_are_live_within_1500_ms() {
-    check_joins(Duration::from_secs(600), &[18_000, 5000, 300, 700, 1100, 1500, 1900, 2300, 2700, 3100], 1500);
+    let absences_ms = [18_000, 5000, 300, 700, 1100, 1500, 1900, 2300, 2700, 3100];
+    let stall_duration = check_joins(Duration::from_secs(600), &absences_ms, 1500);
+    assert!(stall_duration < Duration::from_secs(120), "machine stalls of {stall_duration:?} would hide freezes");
 }
 
 #[test]

@@ -4,7 +4,8 @@ use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use framelog_record::Report;
-use framelog_runner::ChildProcess;
+use framelog_runner::{ChildProcess, LocalCluster};
+use serde_json::Value;
 
 pub const PROGRAM: &str = env!("CARGO_BIN_EXE_framelog");
 pub const ROOM_COUNT: usize = 6;
@@ -56,6 +57,26 @@ pub fn wait_until(description: &str, mut is_done: impl FnMut() -> bool) {
         assert!(Instant::now() < deadline, "timed out waiting until {description}");
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+/// Sends a `POST` with `body`, or without one a `GET`, and returns the status and the JSON. The status is 0 without an answer.
+pub fn call_api(cluster: &LocalCluster, index: usize, path: &str, body: Option<Value>) -> (u16, Value) {
+    let agent = ureq::Agent::config_builder().proxy(None).http_status_as_error(false).build().new_agent();
+    let (url, key) = (format!("http://{}{path}", cluster.get_api_address(index)), cluster.get_api_key());
+    let response = match body {
+        Some(body) => agent.post(url).header("Authorization", format!("Bearer {key}")).send_json(body),
+        None => agent.get(url).header("Authorization", format!("Bearer {key}")).call(),
+    };
+    response.map_or((0, Value::Null), |mut response| {
+        (response.status().as_u16(), response.body_mut().read_json().unwrap_or_default())
+    })
+}
+
+/// Returns the sum of all series of the metric `framelog_NAME` on one server.
+pub fn read_metric_sum(cluster: &LocalCluster, index: usize, name: &str) -> f64 {
+    let (metrics, name) = (cluster.get_api_client(index).fetch_metrics().unwrap(), format!("framelog_{name}"));
+    let lines = metrics.lines().filter(|line| line.split(['{', ' ']).next() == Some(&name));
+    lines.map(|line| line.rsplit(' ').next().unwrap().parse::<f64>().unwrap()).sum()
 }
 
 /// Starts `framelog cluster` with its temporary files in `directory`, and returns what it printed.

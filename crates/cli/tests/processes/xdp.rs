@@ -27,12 +27,14 @@ profiles.probe.base_rtt_ms = 20
 
 impl Namespace {
     /// Returns the namespace of a server at `10.200.index.1`, for which this namespace is the router. The link has AWS's MTU.
-    fn attach_server(&self, index: usize, queue_count: usize) -> Self {
-        let (server, options) =
-            (Self::create(), format!("mtu 9001 numrxqueues {queue_count} numtxqueues {queue_count}"));
+    /// The driver refuses an XDP program if `router_queue_count` exceeds `queue_count`.
+    fn attach_server(&self, index: usize, queue_count: usize, router_queue_count: usize) -> Self {
+        let format_options = |count| format!("mtu 9001 numrxqueues {queue_count} numtxqueues {count}");
+        let (server, [router_options, options]) =
+            (Self::create(), [router_queue_count, queue_count].map(format_options));
         self.run_script(&format!(
             "echo 1 > /proc/sys/net/ipv4/ip_forward
-             ip link add link{index} {options} type veth peer name uplink {options} netns {}
+             ip link add link{index} {router_options} type veth peer name uplink {options} netns {}
              ip address add 10.200.{index}.2/24 dev link{index}; ip link set link{index} up",
             server.get_pid()
         ));
@@ -48,11 +50,55 @@ fn get_unix_time_s() -> f64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap().as_secs_f64()
 }
 
+/// Mounts the `/sys` of the server's network namespace, and makes its interface defer interrupts for 2 ms.
+const POLLING_SCRIPT: &str = r#"
+    mount -t sysfs sysfs /sys
+    ethtool -K uplink gro on > /dev/null
+    echo 2000000 > /sys/class/net/uplink/gro_flush_timeout
+    echo 100 > /sys/class/net/uplink/napi_defer_hard_irqs
+    exec "$@"
+"#;
+
 #[test]
 #[ignore = "needs root, util-linux and iproute2"]
 fn matches_over_xdp_survive_a_kill_a_cut_link_and_a_pause() {
-    let router = Namespace::create();
-    let (directory, hosts) = (tempfile::tempdir().unwrap(), [0, 1, 2].map(|index| router.attach_server(index, 2)));
+    check_faults("native", false);
+}
+
+#[test]
+#[ignore = "needs root, util-linux, iproute2 and ethtool"]
+fn matches_over_polled_xdp_survive_a_kill_a_cut_link_and_a_pause() {
+    check_faults("native", true);
+}
+
+#[test]
+#[ignore = "needs root, util-linux and iproute2"]
+fn matches_over_generic_xdp_survive_a_kill_a_cut_link_and_a_pause() {
+    check_faults("generic", false);
+}
+
+#[test]
+#[ignore = "needs root, util-linux and iproute2"]
+fn matches_over_send_only_xdp_survive_a_kill_a_cut_link_and_a_pause() {
+    check_faults("send-only", false);
+}
+
+/// Returns the counter `name` of `protocol` in /proc/net/snmp or /proc/net/netstat, summed over `hosts`.
+fn sum_counter(hosts: &[Namespace], protocol: &str, name: &str) -> u64 {
+    let read_counter = |host: &Namespace| {
+        let text = host.run_script(&format!("grep -h '^{protocol}:' /proc/net/snmp /proc/net/netstat"));
+        let mut lines = text.lines().map(str::split_whitespace);
+        let mut counters = lines.next().unwrap().zip(lines.next().unwrap());
+        counters.find(|counter| counter.0 == name).unwrap().1.parse::<u64>().unwrap()
+    };
+    hosts.iter().map(read_counter).sum()
+}
+
+/// Runs matches on hosts whose best mode is `mode`.
+fn check_faults(mode: &str, is_polled: bool) {
+    let (router, directory) = (Namespace::create(), tempfile::tempdir().unwrap());
+    let hosts = [0, 1, 2].map(|index| router.attach_server(index, 2, if mode == "generic" { 3 } else { 2 }));
+    let get_log_path = |index: usize| directory.path().join(format!("{index}.log"));
     let list_addresses = |port| [0, 1, 2].map(|index| format!("10.200.{index}.1:{port}")).join(",");
     let start_server = |index: usize| {
         let flags = format!(
@@ -60,8 +106,14 @@ fn matches_over_xdp_survive_a_kill_a_cut_link_and_a_pause() {
              --listen=10.200.{index}.1:7700 --api-listen=10.200.{index}.1:7900 --data-directory={index}",
             list_addresses(7800)
         );
-        let mut command = hosts[index].build_command(PROGRAM, &flags);
-        command.current_dir(directory.path()).env("RUST_LOG", "error");
+        let mut command = hosts[index].build_command("env", "RUST_LOG=error,framelog_server::sockets=info");
+        if is_polled {
+            command.args(["unshare", "--mount", "sh", "-ec", POLLING_SCRIPT, "sh"]);
+        } else if mode == "send-only" {
+            command.args(["setpriv", "--bounding-set=-bpf,-sys_admin"]);
+        }
+        command.arg(PROGRAM).args(flags.split_whitespace()).current_dir(directory.path());
+        command.stderr(std::fs::File::create(get_log_path(index)).unwrap());
         ChildProcess::spawn(command, &[]).unwrap()
     };
     let wait_until_ready = |index: usize| {
@@ -108,23 +160,22 @@ fn matches_over_xdp_survive_a_kill_a_cut_link_and_a_pause() {
     eprintln!("longest stall: {} ms", metrics["failover_stall_max_ms"]);
     assert!(report["violation_count"] == 0 && metrics["matches_completed_share_min"] == 1, "{report}");
     assert!(servers.iter_mut().all(|server| server.poll_exit().is_none()));
-    let count_kernel_datagrams = |host: &Namespace| {
-        let counters = host.run_script("grep '^Udp: [0-9]' /proc/net/snmp");
-        counters.split(' ').nth(1).unwrap().parse::<u64>().unwrap()
-    };
+    for log in [0, 1, 2].map(|index| std::fs::read_to_string(get_log_path(index)).unwrap()) {
+        assert!(log.contains(&format!("mode={mode}")) && log.contains("the threads poll") == is_polled, "{log}");
+        assert!(mode != "send-only" || log.contains("the process lacks CAP_BPF"), "{log}");
+    }
     // Only the traffic between the threads of one server, over loopback, goes through the kernel.
-    let kernel_datagram_count: u64 = hosts.iter().map(count_kernel_datagrams).sum();
-    assert!(kernel_datagram_count * 10 < metrics["delivered_frames"].as_u64().unwrap(), "{kernel_datagram_count}");
+    let kernel_count = sum_counter(&hosts, "Udp", if mode == "send-only" { "OutDatagrams" } else { "InDatagrams" });
+    assert!(kernel_count * 10 < metrics["delivered_frames"].as_u64().unwrap(), "{kernel_count}");
+    assert_eq!(sum_counter(&hosts, "TcpExt", "BusyPollRxPackets") > 0, is_polled);
 }
 
 #[test]
 #[ignore = "needs root, util-linux and iproute2"]
 fn xdp_names_the_missing_privilege() {
     let router = Namespace::create();
-    let (directory, host) = (tempfile::tempdir().unwrap(), router.attach_server(0, 2));
-    for (capabilities, expected) in
-        [("-bpf,-sys_admin", "CAP_BPF"), ("-net_raw", "CAP_NET_RAW"), ("-ipc_lock", "CAP_IPC_LOCK")]
-    {
+    let (directory, host) = (tempfile::tempdir().unwrap(), router.attach_server(0, 2, 2));
+    for (capabilities, expected) in [("-net_raw", "CAP_NET_RAW"), ("-ipc_lock", "CAP_IPC_LOCK")] {
         let mut command =
             host.build_command("prlimit", &format!("--memlock=65536 setpriv --bounding-set={capabilities} timeout 20"));
         command
@@ -143,7 +194,7 @@ fn xdp_names_the_missing_privilege() {
 #[ignore = "needs root, util-linux, iproute2 and 2 GiB of memory"]
 fn xdp_starts_16_threads_on_32_queues_or_names_the_file_limit() {
     let router = Namespace::create();
-    let (directory, host) = (tempfile::tempdir().unwrap(), router.attach_server(0, 32));
+    let (directory, host) = (tempfile::tempdir().unwrap(), router.attach_server(0, 32, 32));
     let build_command = |file_limits: &str| {
         let mut command = host.build_command("prlimit", &format!("--nofile={file_limits}"));
         let flags = "serve --io=xdp --id=0 --threads=16 --listen=10.200.0.1:7700 --api-listen=10.200.0.1:7900";

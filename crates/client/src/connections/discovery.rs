@@ -5,7 +5,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use framelog_protocol::{AddressList, NamedAddress, ServerAddress};
 
-use super::{Connections, INTERRUPTION_TIMEOUT_US, MAX_LINK_COUNT};
+use super::{ASSUMED_RTT_US, Connections, INTERRUPTION_TIMEOUT_US, MAX_LINK_COUNT};
 use crate::link::Link;
 use crate::nat64::{DISCOVERY_HOST, Nat64Prefix};
 use crate::route::Route;
@@ -20,6 +20,8 @@ pub(super) struct Discovery {
     /// The latest authoritative replica list, or that of the checkpoint.
     pub replica_addresses: AddressList,
     pub has_authentic_answer: bool,
+    /// The time of the first round since any server has shown that it receives this client.
+    pub silent_since_us: Option<u64>,
     nat64_prefix: Option<Nat64Prefix>,
     /// The links that the latest lookup of the bootstrap name has added.
     bootstrap_addresses: Vec<SocketAddr>,
@@ -50,6 +52,31 @@ impl Connections {
     #[inline]
     pub fn find_server(&self, source: SocketAddr) -> Option<SocketAddr> {
         self.find_source_link(source).map(|index| self.links[index].address)
+    }
+
+    /// Returns by how much the answer of the server with the address `destination` was late at the latest round.
+    pub fn find_silence_us(&self, destination: SocketAddr, rtt_us: Option<u64>) -> Option<u64> {
+        let destination = SocketAddr::new(destination.ip().to_canonical(), destination.port());
+        let link = &self.links[self.find_source_link(destination)?];
+        let Some((since_us, (_, round_us))) = link.silent_since_us.zip(self.round_times_us) else { return Some(0) };
+        // The primary's answers to earlier messages are in flight.
+        let expected_us = if Some(link.address) == self.get_primary() { 0 } else { rtt_us.unwrap_or(ASSUMED_RTT_US) };
+        Some(round_us.saturating_sub(since_us + expected_us))
+    }
+
+    /// Returns for how long no server had shown that it receives this client, at the latest round.
+    pub fn get_silence_us(&self) -> u64 {
+        let Some((_, round_us)) = self.round_times_us else { return 0 };
+        let since_us = self.links.iter().filter_map(|link| link.silent_since_us).min();
+        since_us.map_or(0, |since_us| {
+            round_us.saturating_sub(since_us.max(self.discovery.silent_since_us.unwrap_or(round_us)))
+        })
+    }
+
+    #[cfg(feature = "udp")]
+    pub fn find_family_address(&self, destination: SocketAddr, is_ipv6: bool) -> Option<SocketAddr> {
+        let route = self.links[self.find_source_link(destination)?].route;
+        std::iter::once(destination).chain(route.iter_candidates()).find(|address| address.is_ipv6() == is_ipv6)
     }
 
     /// Adds links for the new `addresses`. At the limit they replace the links that were heard longest ago.
@@ -92,7 +119,7 @@ impl Connections {
     }
 
     pub fn poll_lookup(&mut self, now_us: u64) -> Option<&str> {
-        let (silence_us, discovery) = (now_us.saturating_sub(self.primary_heard_us), &mut self.discovery);
+        let (silence_us, discovery) = (now_us.saturating_sub(self.primary_contact_time_us), &mut self.discovery);
         let is_translatable = |link: &Link| link.address.is_ipv4() && !link.address.ip().is_loopback();
         if silence_us >= NAT64_LOOKUP_DELAY_US
             && now_us >= discovery.next_nat64_lookup_us

@@ -1,4 +1,4 @@
-//! When a client also sends to replicas other than its primary. See `journal/failover-levers.md`.
+//! When a client also sends to replicas other than its primary. See `journal/failover/failover-levers.md`.
 
 use framelog_protocol::{RoomSettings, Upstream};
 
@@ -23,6 +23,34 @@ const FRAME_MARGIN_US: u64 = 60_000;
 const STREAM_TIMEOUT_US: u64 = 1_500_000;
 /// A client that has left a stalled stream does not return to a leader for this long only because that one answers.
 const MIN_BYPASS_DURATION_US: u64 = 30_000_000;
+/// The hedging budget refills by one message per this interval, up to `MAX_HEDGE_BURST_COUNT`.
+const HEDGE_REFILL_US: u64 = 100_000;
+const MAX_HEDGE_BURST_COUNT: u64 = 20;
+
+/// Limits the messages that a silence of the primary causes to other replicas.
+#[derive(Debug, Default)]
+pub(super) struct HedgeBudget {
+    /// When the budget is full again.
+    full_us: u64,
+}
+
+impl HedgeBudget {
+    /// Returns whether one more message may be sent, and counts it if so.
+    pub fn take_message(&mut self, now_us: u64) -> bool {
+        let is_available = self.full_us < now_us + MAX_HEDGE_BURST_COUNT * HEDGE_REFILL_US;
+        if is_available {
+            self.full_us = self.full_us.max(now_us) + HEDGE_REFILL_US;
+        }
+        is_available
+    }
+
+    /// Like [`Self::take_message`] for a standby copy. It counts twice, because a hedge may still have to follow it.
+    pub fn take_copy(&mut self, now_us: u64) -> bool {
+        let is_available = self.take_message(now_us);
+        self.full_us += if is_available { HEDGE_REFILL_US } else { 0 };
+        is_available
+    }
+}
 
 /// Detects that the primary answers but the missing entries do not arrive, as on a path that drops large datagrams.
 #[derive(Debug, Default)]
@@ -97,15 +125,16 @@ pub(super) struct SilenceDetector {
     peak_us: u64,
     updated_us: u64,
     /// The timeout for the silence that began at this time.
-    heard_us: u64,
+    contact_time_us: u64,
     timeout_us: u64,
 }
 
 impl SilenceDetector {
-    /// Records the silence since `heard_us`, and returns its timeout. That exceeds `expected_us` only after
-    /// longer silences, and by at most `round.deferral_us`.
-    pub fn update_timeout_us(&mut self, round: &Round, heard_us: u64, expected_us: u64) -> u64 {
-        let (now_us, max_timeout_us) = (round.now_us, expected_us + round.deferral_us);
+    /// Records the silence since `contact_time_us`, and returns its timeouts for standby copies and for hedges. They exceed
+    /// `expected_us` only after longer silences: the first by at most `round.deferral_us`, and the second by
+    /// `round.grace_us` more.
+    pub fn update_timeouts_us(&mut self, round: &Round, contact_time_us: u64, expected_us: u64) -> (u64, u64) {
+        let (now_us, max_timeout_us) = (round.now_us, expected_us + round.deferral_us + round.grace_us);
         let elapsed_us = now_us.saturating_sub(std::mem::replace(&mut self.updated_us, now_us));
         self.peak_us -= self.peak_us * elapsed_us.min(SILENCE_DECAY_US) / SILENCE_DECAY_US;
         if self.expected_us != expected_us {
@@ -113,11 +142,12 @@ impl SilenceDetector {
             (self.peak_us, self.timeout_us) = (self.expected_us - SILENCE_MARGIN_US, self.expected_us);
             self.measured_from_us = now_us;
         }
-        if std::mem::replace(&mut self.heard_us, heard_us) != heard_us {
+        if std::mem::replace(&mut self.contact_time_us, contact_time_us) != contact_time_us {
             self.timeout_us = self.peak_us + SILENCE_MARGIN_US;
         }
-        self.peak_us = self.peak_us.max(now_us.saturating_sub(heard_us.max(self.measured_from_us))).min(max_timeout_us);
-        self.timeout_us.min(max_timeout_us)
+        self.peak_us =
+            self.peak_us.max(now_us.saturating_sub(contact_time_us.max(self.measured_from_us))).min(max_timeout_us);
+        (self.timeout_us.min(expected_us + round.deferral_us), self.timeout_us.min(max_timeout_us))
     }
 }
 
@@ -142,9 +172,17 @@ impl StandbyCopies {
         .then_some(first_frame)
     }
 
-    /// Returns whether `message` is to be copied, because a frame is due. It then counts all inputs as copied.
-    pub fn take_due_copy(&mut self, round: &Round, message: &Upstream<'_>, settings: &RoomSettings) -> bool {
-        let is_due = message.inputs.is_some() && self.find_due_frame(round, message, settings).is_some();
+    /// Returns whether `message` is to be copied, because a frame is due or else `take_extra_copy` returns true. It then
+    /// counts all inputs as copied.
+    pub fn take_due_copy(
+        &mut self,
+        round: &Round,
+        message: &Upstream<'_>,
+        settings: &RoomSettings,
+        take_extra_copy: impl FnOnce() -> bool,
+    ) -> bool {
+        let is_due =
+            message.inputs.is_some() && (self.find_due_frame(round, message, settings).is_some() || take_extra_copy());
         if is_due {
             self.next_frame = round.next_input_frame;
         }

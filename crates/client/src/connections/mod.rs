@@ -16,7 +16,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 use self::discovery::Discovery;
-use self::hedging::{FrameMonitor, SilenceDetector, StandbyCopies, StreamMonitor};
+use self::hedging::{FrameMonitor, HedgeBudget, SilenceDetector, StandbyCopies, StreamMonitor};
 pub(crate) use self::receive::Received;
 use crate::Observer;
 use crate::link::Link;
@@ -29,12 +29,11 @@ const ECHO_TIMEOUT_EXTRA_US: u64 = 65_000;
 const MAX_PLAYER_SILENCE_US: u64 = 110_000;
 /// After this much silence the hedges go to every replica, not only to the successor.
 const HEDGE_TO_ALL_US: u64 = 90_000;
-/// The hedging budget refills by one message per this interval, up to `MAX_HEDGE_BURST_COUNT`.
-const HEDGE_REFILL_US: u64 = 100_000;
-const MAX_HEDGE_BURST_COUNT: u64 = 20;
 const LEADER_PROBE_INTERVAL_US: u64 = 200_000;
 /// After this much silence the session is interrupted, and sends only probes.
 const INTERRUPTION_TIMEOUT_US: u64 = 750_000;
+/// After this much silence a leader that was overloaded counts as failed.
+const OVERLOAD_TIMEOUT_US: u64 = 3_000_000;
 const PROBE_INTERVAL_US: u64 = 100_000;
 /// After this much silence the token's addresses are tried again, since one of them may know where the room is.
 const BOOTSTRAP_TIMEOUT_US: u64 = 2_000_000;
@@ -54,6 +53,10 @@ pub(crate) struct Round {
     pub silence_timeout_us: u64,
     /// A leader that defers frames may be silent for this much longer.
     pub deferral_us: u64,
+    /// A leader that has had such silences may be silent for this much longer still, while the successor gets copies.
+    pub grace_us: u64,
+    /// An overloaded leader may be silent for this much longer. Its followers then get fewer messages, and no padding.
+    pub overload_margin_us: u64,
     /// The receipt for the acknowledged prefix, or for a longer one that an earlier session has received.
     pub receipt: Option<Receipt>,
     /// The acknowledged frames.
@@ -87,15 +90,14 @@ pub(crate) struct Connections {
     term: u32,
     is_spectator: bool,
     /// When the primary last sent something, and when it last showed that it receives this client's datagrams.
-    primary_heard_us: u64,
+    primary_contact_time_us: u64,
     primary_reached_us: u64,
     /// The reports of a live leader that followers have sent since the primary was last reached.
     follower_reports: Option<receive::FollowerReports>,
     leader_answer_count: u8,
     /// The leader's answers may be queued behind a backlog on a thin downlink.
     expects_backlog: bool,
-    /// When the hedging budget is full again.
-    hedge_budget_full_us: u64,
+    hedge_budget: HedgeBudget,
     silence_detector: SilenceDetector,
     frame_monitor: FrameMonitor,
     stream_monitor: StreamMonitor,
@@ -132,12 +134,12 @@ impl Connections {
             epoch: 0,
             term: 0,
             is_spectator: token.grant.get_seats().is_empty(),
-            primary_heard_us: now_us,
+            primary_contact_time_us: now_us,
             primary_reached_us: now_us,
             follower_reports: None,
             leader_answer_count: 0,
             expects_backlog: false,
-            hedge_budget_full_us: 0,
+            hedge_budget: HedgeBudget::default(),
             silence_detector: SilenceDetector::default(),
             frame_monitor: FrameMonitor::default(),
             stream_monitor: StreamMonitor::default(),
@@ -159,6 +161,7 @@ impl Connections {
 
     pub fn prefetch_links(&self) {
         framelog_protocol::prefetch(self.links.as_slice());
+        framelog_protocol::prefetch(&self.discovery.silent_since_us);
     }
 
     pub fn prefetch_primary_channel(&self) {
@@ -182,7 +185,7 @@ impl Connections {
     }
 
     pub fn is_interrupted(&self, now_us: u64) -> bool {
-        now_us >= self.primary_heard_us + INTERRUPTION_TIMEOUT_US
+        now_us >= self.primary_contact_time_us + INTERRUPTION_TIMEOUT_US
     }
 
     pub fn is_reply_due(&self) -> bool {
@@ -238,6 +241,7 @@ impl Connections {
     ) {
         let now_us = round.now_us;
         self.round_count = self.round_count.saturating_add(1);
+        self.discovery.silent_since_us.get_or_insert(now_us);
         let is_first_round = self.round_times_us.is_none();
         let (first_round_us, previous_round_us) = self.round_times_us.unwrap_or((now_us, now_us));
         self.round_times_us = Some((first_round_us, now_us));
@@ -248,18 +252,19 @@ impl Connections {
         // An app that was suspended has just read old datagrams, which make its links look alive.
         let has_resumed =
             std::mem::take(&mut self.was_clock_stopped) || now_us >= previous_round_us + INTERRUPTION_TIMEOUT_US;
-        let silence_us = now_us.saturating_sub(self.primary_heard_us);
+        let silence_us = now_us.saturating_sub(self.primary_contact_time_us);
         let unreached_us = now_us.saturating_sub(self.primary_reached_us);
         if unreached_us >= BOOTSTRAP_TIMEOUT_US {
             self.restore_token_links();
         }
         let primary = self.get_primary();
         let max_timeout_us = if message.inputs.is_some() { MAX_PLAYER_SILENCE_US } else { u64::MAX };
-        let measured_timeout_us = self.silence_detector.update_timeout_us(
+        let (copy_timeout_us, hedge_timeout_us) = self.silence_detector.update_timeouts_us(
             round,
-            self.primary_heard_us,
+            self.primary_contact_time_us,
             round.silence_timeout_us.min(max_timeout_us),
         );
+        let measured_timeout_us = if message.inputs.is_some() { hedge_timeout_us } else { copy_timeout_us };
         if self.is_spectator {
             self.frame_monitor.handle_round(now_us, round.frame_count, self.token.settings.get_frame_time_us(1));
         }
@@ -274,7 +279,10 @@ impl Connections {
             || (self.frame_monitor.is_overdue() && !round.has_backlog)
             || silence_us >= if round.has_backlog { round.silence_timeout_us } else { measured_timeout_us }
             || unreached_us >= round.silence_timeout_us + ECHO_TIMEOUT_EXTRA_US;
-        let is_interrupted = self.is_interrupted(now_us);
+        // Probes of all replicas cost more than a match at its normal rate, and would keep an overloaded link full.
+        let is_overloaded = round.overload_margin_us > 0 && silence_us < OVERLOAD_TIMEOUT_US;
+        let is_interrupted = self.is_interrupted(now_us) && !is_overloaded;
+        let idle_interval_us = PROBE_INTERVAL_US + if is_overloaded { 2 * round.overload_margin_us } else { 0 };
         let is_probe_due = is_interrupted && !round.is_reply_only && now_us >= self.next_probe_us;
         if is_probe_due {
             self.next_probe_us = now_us + PROBE_INTERVAL_US;
@@ -289,7 +297,9 @@ impl Connections {
         let is_regular_round = !(is_primary_silent || round.is_reply_only || round.has_backlog || self.is_relayed());
         if is_regular_round
             && let Some(successor) = self.links.iter_mut().find(|link| Some(link.address) != primary)
-            && self.standby_copies.take_due_copy(round, message, &self.token.settings)
+            && self.standby_copies.take_due_copy(round, message, &self.token.settings, || {
+                silence_us >= copy_timeout_us && self.hedge_budget.take_copy(now_us)
+            })
         {
             let copy = Upstream {
                 // An ordinary keepalive would end the subscription that the copies maintain.
@@ -309,13 +319,13 @@ impl Connections {
             hello.has_transport_handshake = !self.allows_racing;
             hello
         };
-        for link in &mut self.links {
+        for (rank, link) in self.links.iter_mut().enumerate() {
             let create_hello = || build_hello(self.rng.random());
             let is_primary = Some(link.address) == primary;
             if self.allows_racing {
                 link.start_race_if_due(now_us, round.rtt_us.unwrap_or(ASSUMED_RTT_US) + RACE_DELAY_US);
                 // A stream that stops shows a lost path a round trip sooner. A new primary has had no stream yet.
-                let was_streaming = is_primary && link.last_received_us == self.primary_heard_us;
+                let was_streaming = is_primary && link.last_received_us == self.primary_contact_time_us;
                 if was_streaming && is_primary_silent && silence_us >= RACE_DELAY_US {
                     link.route.start_race();
                 }
@@ -344,14 +354,18 @@ impl Connections {
                 link.is_reply_due
             } else if is_interrupted {
                 is_probe_due
+            } else if primary.is_none()
+                && rank == 0
+                && message.inputs.is_some()
+                && now_us < link.last_received_us + PROBE_INTERVAL_US
+            {
+                // A leader that has lost its majority may lead again at any moment, and would then miss the inputs that
+                // wait for the hedge budget. It gets no more messages than it did as the primary.
+                true
             } else if is_hedge {
-                let has_budget = self.hedge_budget_full_us < now_us + MAX_HEDGE_BURST_COUNT * HEDGE_REFILL_US;
-                let is_hedged = hedge_count > 0 && has_budget;
-                if is_hedged {
-                    hedge_count -= 1;
-                    self.hedge_budget_full_us = self.hedge_budget_full_us.max(now_us) + HEDGE_REFILL_US;
-                }
-                is_hedged || (unreached_us >= HEDGE_TO_ALL_US && idle_us >= PROBE_INTERVAL_US)
+                let is_hedged = hedge_count > 0 && !is_overloaded && self.hedge_budget.take_message(now_us);
+                hedge_count -= usize::from(is_hedged);
+                is_hedged || (unreached_us >= HEDGE_TO_ALL_US && idle_us >= idle_interval_us)
             } else {
                 let is_bypassed_leader = !self.is_spectator && Some(link.address) == self.leader;
                 is_primary
@@ -388,7 +402,9 @@ impl Connections {
             }
             let is_padded = is_interrupted
                 || (!is_full && (self.is_spectator || link.is_unconfirmed()))
-                || (is_primary_silent && ((is_primary && !round.has_narrow_uplink) || unreached_us >= HEDGE_TO_ALL_US))
+                || (is_primary_silent
+                    && !is_overloaded
+                    && ((is_primary && !round.has_narrow_uplink) || unreached_us >= HEDGE_TO_ALL_US))
                 || link.path_challenge.is_some();
             // The replica may have lost entries without knowing it. The receipt mostly replaces padding.
             if let Some(receipt) = round.receipt.filter(|_| is_padded) {

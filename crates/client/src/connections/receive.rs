@@ -2,8 +2,9 @@
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{Downstream, HelloReply, PacketKind, ReplicaRole, decode_version_mismatch};
+use framelog_protocol::{Downstream, HelloReply, PacketKind, ReplicaRole, StreamBuffer, decode_version_mismatch};
 
+use super::hedging::HedgeBudget;
 use super::{Connections, INTERRUPTION_TIMEOUT_US, LEADER_PROBE_INTERVAL_US, PROBE_INTERVAL_US};
 use crate::Observer;
 use crate::link::Link;
@@ -34,8 +35,8 @@ pub(crate) struct Received<'a> {
     pub message: Downstream<'a>,
     /// When the datagram that `message.timing` describes was sent, if the report is from the primary.
     pub sent_us: Option<u64>,
-    /// The number of the sender's datagrams that are missing directly before this one.
-    pub lost_count: u32,
+    /// The number of the sender's datagrams that are missing directly before this one, unless a newer one has arrived.
+    pub lost_count: Option<u32>,
 }
 
 fn has_entries(message: &Downstream<'_>) -> bool {
@@ -43,12 +44,13 @@ fn has_entries(message: &Downstream<'_>) -> bool {
 }
 
 impl Connections {
-    /// Authenticates a datagram and updates the links. Returns what concerns the session.
+    /// Authenticates a datagram and updates the links. Returns what concerns the session, whose entries may be in `stream`.
     pub fn receive<'a>(
         &mut self,
         now_us: u64,
         source: SocketAddr,
         datagram: &'a mut [u8],
+        stream: &'a mut StreamBuffer,
         observer: &mut impl Observer,
     ) -> Option<Received<'a>> {
         let index = self.find_source_link(source)?;
@@ -60,7 +62,8 @@ impl Connections {
                 self.links[index].handle_answer(route_source);
                 observer.on_datagram_received(source);
                 self.record_answer_time(now_us);
-                let mut message = Downstream::decode(message).ok()?;
+                let sent_sequence = self.links[index].get_sent_sequence()?;
+                let mut message = Downstream::decode_any_form(message, sent_sequence, stream).ok()?;
                 if !message.transfer.is_empty() {
                     return Some(Received { message, ..Received::default() });
                 }
@@ -69,11 +72,15 @@ impl Connections {
                 {
                     self.leader_answer_count = 0;
                 }
+                if lost_count.is_none() && message.path_challenge.is_some() {
+                    // The stream on a faster path has overtaken this probe.
+                    self.links[index].handle_challenge(message.path_challenge);
+                }
                 let sent_us = lost_count.and_then(|_| self.handle_status(now_us, index, &message));
                 if message.epoch < self.epoch {
                     message = Downstream::default();
                 }
-                Some(Received { message, sent_us, lost_count: lost_count.unwrap_or(0) })
+                Some(Received { message, sent_us, lost_count })
             }
             PacketKind::HelloReply => {
                 let hello = *self.links[index].hello.as_deref()?;
@@ -81,6 +88,7 @@ impl Connections {
                 self.links[index].handle_answer(route_source);
                 observer.on_datagram_received(source);
                 self.discovery.has_authentic_answer = true;
+                (self.links[index].silent_since_us, self.discovery.silent_since_us) = (None, None);
                 self.record_answer_time(now_us);
                 if let Some(channel) = channel {
                     let confirmation = hello.build_confirmation(datagram, channel.get_connection_id()).ok()?;
@@ -114,7 +122,7 @@ impl Connections {
                 self.links[index].handle_unknown_notice(datagram);
                 None
             }
-            PacketKind::Hello | PacketKind::Upstream => None,
+            PacketKind::Hello | PacketKind::Upstream | PacketKind::Ping | PacketKind::Pong => None,
         }
     }
 
@@ -138,13 +146,14 @@ impl Connections {
 
     /// Handles the newest message of a link. Returns the send time for a timing report of the primary.
     fn handle_status(&mut self, now_us: u64, index: usize, message: &Downstream<'_>) -> Option<u64> {
-        let link = &mut self.links[index];
+        let (primary, link) = (self.get_primary(), &mut self.links[index]);
         let source = link.address;
-        let has_new_challenge = message.path_challenge.is_some() && message.path_challenge != link.path_challenge;
-        link.is_reply_due |= has_new_challenge;
-        link.path_challenge = message.path_challenge;
+        let has_new_challenge = link.handle_challenge(message.path_challenge);
         link.unavailable_s = Some(message.unavailable_s);
         let is_reached = link.update_echo(message.timing);
+        // The primary streams for a while to a client that it does not receive.
+        link.silent_since_us.take_if(|_| is_reached || Some(source) != primary);
+        self.discovery.silent_since_us.take_if(|_| is_reached);
         let sent_us = message.timing.and_then(|timing| link.get_send_time_us(now_us, timing.echoed_sequence));
         self.was_clock_stopped |= sent_us
             .zip(message.timing)
@@ -170,12 +179,12 @@ impl Connections {
         if message.epoch < self.epoch {
             return None;
         }
-        self.update_leader(now_us, source, message);
+        self.update_leader(source, message);
         self.update_serving_follower(now_us, source, message, is_reached);
         if Some(source) != self.get_primary() || message.role == ReplicaRole::Leaderless {
             return None;
         }
-        self.primary_heard_us = now_us;
+        self.primary_contact_time_us = now_us;
         if has_entries(message) {
             self.frame_monitor.handle_primary_entries();
         }
@@ -195,7 +204,7 @@ impl Connections {
         sent_us
     }
 
-    fn update_leader(&mut self, now_us: u64, source: SocketAddr, message: &Downstream<'_>) {
+    fn update_leader(&mut self, source: SocketAddr, message: &Downstream<'_>) {
         if message.term < self.term {
             return;
         }
@@ -222,7 +231,7 @@ impl Connections {
             }
             self.follower_reports = None;
             self.leader_answer_count = 0;
-            self.hedge_budget_full_us = now_us;
+            self.hedge_budget = HedgeBudget::default();
             if !self.is_spectator && source == leader {
                 self.serving_follower = None;
             }
@@ -277,7 +286,7 @@ impl Connections {
                 (reports.latest_us, reports.count) = (now_us, reports.count.saturating_add(1));
                 let is_primary_lost = now_us >= reports.first_us + delay_us
                     && reports.count >= MIN_REPORT_COUNT
-                    && (!self.is_spectator || now_us >= self.primary_heard_us + INTERRUPTION_TIMEOUT_US / 2);
+                    && (!self.is_spectator || now_us >= self.primary_contact_time_us + INTERRUPTION_TIMEOUT_US / 2);
                 let has_overdue_frames = self.frame_monitor.is_overdue() && has_entries(message);
                 if is_primary_lost
                     || is_replacement

@@ -33,6 +33,8 @@ pub enum ActionError {
     WrongInputSize { byte_count: usize, input_bytes: usize },
     #[error("the save interval must be set before the first SaveState request")]
     StateAlreadySaved,
+    #[error("only a local session can pause or export its replay")]
+    NotLocalSession,
     #[error(transparent)]
     OutOfRange(#[from] ConfigError),
 }

@@ -1,8 +1,12 @@
 //! What a transport does for a session besides moving datagrams. `UdpSession` does all of it by itself.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 
-use super::Session;
+use super::{Lifecycle, Session};
+use crate::{SessionError, Transport, UnreachableCause};
+
+/// Covers the fallback to WebSocket at a round trip of 400 ms.
+const UNREACHABLE_DELAY_US: u64 = 2_000_000;
 
 impl Session {
     /// Returns a host name whose addresses the session needs, which happens only while no server answers. Resolve it
@@ -23,8 +27,50 @@ impl Session {
         }
     }
 
+    /// Returns for how long the server at `destination` has owed an answer, or `None` if the session no longer uses that
+    /// server. A transport that has another socket or protocol should also send on that after a few hundred milliseconds.
+    pub fn find_silence_us(&self, destination: SocketAddr) -> Option<u64> {
+        self.connections.find_silence_us(destination, self.link_quality.get_rtt_us())
+    }
+
+    /// Returns for how long all servers have owed an answer.
+    pub(crate) fn get_silence_us(&self) -> u64 {
+        self.connections.get_silence_us()
+    }
+
+    pub(super) fn find_unreachable_cause(&self) -> Option<UnreachableCause> {
+        if self.lifecycle != Lifecycle::Active || self.is_seated || self.get_silence_us() < UNREACHABLE_DELAY_US {
+            return None;
+        }
+        match self.connections.explain_timeout(0) {
+            SessionError::Unreachable(cause) => Some(cause),
+            _ => None,
+        }
+    }
+
+    /// Returns the transport that a `UdpSession` has chosen.
+    pub fn get_transport(&self) -> Transport {
+        self.transport
+    }
+
     /// Makes the session send only to each server's primary address, for a transport to which that is just a name.
     pub fn disable_address_racing(&mut self) {
         self.connections.allows_racing = false;
+    }
+}
+
+#[cfg(feature = "udp")]
+impl Session {
+    pub(crate) fn get_token(&self) -> &framelog_protocol::Token {
+        self.connections.get_token()
+    }
+
+    pub(crate) fn set_transport(&mut self, transport: Transport) {
+        self.transport = transport;
+    }
+
+    /// Returns an address of the server at `destination` that is of IPv6, or else of IPv4.
+    pub(crate) fn find_family_address(&self, destination: SocketAddr, is_ipv6: bool) -> Option<SocketAddr> {
+        self.connections.find_family_address(destination, is_ipv6)
     }
 }

@@ -2,7 +2,9 @@
 
 mod actions;
 mod addresses;
+mod desync;
 mod input;
+mod local;
 mod network;
 mod prefetch;
 mod simulation;
@@ -11,9 +13,7 @@ mod ticks;
 
 use std::net::SocketAddr;
 
-use framelog_protocol::{
-    DecodeError, History, InputRunsWriter, LossRunEstimator, Phase, RoomId, RoomSettings, SeatSet, Token,
-};
+use framelog_protocol::{DecodeError, History, InputRunsWriter, Phase, RoomId, RoomSettings, SeatSet, Token};
 
 pub use self::actions::ActionError;
 use crate::catch_up_budget::CatchUpBudget;
@@ -21,6 +21,8 @@ use crate::checksums::ChecksumQueue;
 use crate::clock::TickClock;
 use crate::config::MAX_INPUT_DELAY_FRAMES;
 use crate::connections::Connections;
+use crate::desync_dump::RetainedStates;
+use crate::downlink_loss::DownlinkLoss;
 use crate::downlink_monitor::DownlinkMonitor;
 use crate::downlink_queue::DownlinkQueue;
 use crate::event::EventFacts;
@@ -28,6 +30,7 @@ use crate::input_delay::InputDelay;
 use crate::input_repeats::InputRepeats;
 use crate::link_quality::LinkQuality;
 use crate::local_inputs::LocalInputs;
+use crate::local_room::LocalRoom;
 use crate::log::ReceivedLog;
 use crate::outbox::Outbox;
 use crate::pacing::Playback;
@@ -35,7 +38,9 @@ use crate::presses::PressLatch;
 use crate::rollback::Rollback;
 use crate::seat_events::SeatEvents;
 use crate::snapshots::Snapshots;
-use crate::{Checkpoint, ConfigError, Event, Request, RequestSource, SessionConfig, SessionError, SessionState};
+use crate::{
+    Checkpoint, ConfigError, Event, Request, RequestSource, SessionConfig, SessionError, SessionState, Transport,
+};
 
 /// Inputs are sampled this far past the newest confirmed frame even when the prediction window is shorter, so that a
 /// stall freezes the picture but loses no input.
@@ -92,6 +97,9 @@ pub struct Session {
     config: SessionConfig,
     lifecycle: Lifecycle,
     is_seated: bool,
+    /// See `Downstream::declines_copies`.
+    are_copies_declined: bool,
+    transport: Transport,
     /// The time of the latest `advance`.
     now_us: u64,
     /// The time without progress in the room. Time in which the app did not run is not counted.
@@ -116,14 +124,17 @@ pub struct Session {
     checksums: ChecksumQueue,
     runs_writer: InputRunsWriter,
     input_repeats: InputRepeats,
-    downlink_loss: LossRunEstimator,
+    downlink_loss: DownlinkLoss,
     downlink_monitor: DownlinkMonitor,
     downlink_queue: DownlinkQueue,
     reported_facts: EventFacts,
     seat_events: SeatEvents,
     link_quality: LinkQuality,
     outbox: Option<Box<Outbox>>,
+    /// Takes the place of the servers in a local session.
+    local_room: Option<Box<LocalRoom>>,
     snapshots: Option<Box<Snapshots>>,
+    retained_states: Option<Box<RetainedStates>>,
     catch_up_budget: Option<CatchUpBudget>,
     /// The latest `advance` may have left due frames for the next.
     is_step_limited: bool,
@@ -178,6 +189,8 @@ impl Session {
             lifecycle: Lifecycle::Active,
             // A log with the end needs nothing from a server.
             is_seated: log.has_ended(),
+            are_copies_declined: false,
+            transport: Transport::Udp,
             now_us,
             stalled_us: 0,
             other_entry_count: 0,
@@ -196,14 +209,16 @@ impl Session {
             checksums: ChecksumQueue::default(),
             runs_writer: InputRunsWriter::default(),
             input_repeats: InputRepeats::default(),
-            downlink_loss: LossRunEstimator::default(),
+            downlink_loss: DownlinkLoss::default(),
             downlink_monitor: DownlinkMonitor::default(),
             downlink_queue: DownlinkQueue::default(),
             reported_facts: EventFacts::default(),
             seat_events: SeatEvents::default(),
             link_quality: LinkQuality::default(),
             outbox: None,
+            local_room: None,
             snapshots: None,
+            retained_states: None,
             catch_up_budget: None,
             is_step_limited: false,
             log,
@@ -264,13 +279,17 @@ impl Session {
     }
 
     fn is_interrupted(&self) -> bool {
-        self.is_seated && !self.log.has_ended() && self.connections.is_interrupted(self.now_us)
+        self.is_seated
+            && !self.log.has_ended()
+            && self.connections.is_interrupted(self.now_us)
+            && self.local_room.is_none()
     }
 
     /// Returns when `advance` and `transmit` next have work to do, or `u64::MAX` once the session is closed.
     pub fn get_next_deadline_us(&self) -> u64 {
         match self.lifecycle {
             _ if self.is_closed() => u64::MAX,
+            _ if self.local_room.is_some() => self.find_local_deadline_us().unwrap_or(self.now_us),
             _ if self.connections.is_reply_due() => self.now_us,
             Lifecycle::Active => {
                 self.next_round_us.min(self.get_next_step_us()).min(self.get_next_transfer_us()).max(self.now_us)
@@ -290,6 +309,8 @@ impl Session {
         }
         let desync = self.log.get_history().and_then(History::get_desync);
         let current = EventFacts {
+            unreachable_cause: self.find_unreachable_cause(),
+            transport: self.transport,
             has_joined: self.is_seated,
             has_started: self.reported_facts.has_started
                 || (self.is_seated && (self.log.get_phase() == Phase::Running || self.log.get_frame_count() > 0)),
@@ -297,6 +318,11 @@ impl Session {
             is_interrupted: match self.lifecycle {
                 Lifecycle::Active => self.is_interrupted(),
                 _ => self.reported_facts.is_interrupted,
+            },
+            // The end of a paused match is no resumption, and a catch-up passes the pauses of the past.
+            is_paused: match self.log.has_all_frames() || self.has_backlog() {
+                true => self.reported_facts.is_paused,
+                false => self.log.is_paused(),
             },
             desync: desync.map(|desync| Event::Desync { frame: desync.frame, minority_seats: desync.minority }),
             outcome: match self.lifecycle {
@@ -322,6 +348,7 @@ impl Session {
     /// Gives up the local seats for good. Keep calling `transmit` until `is_closed`.
     pub fn leave(&mut self) {
         if self.lifecycle == Lifecycle::Active {
+            self.leave_local_room();
             self.next_round_us = self.now_us;
             self.lifecycle = match self.is_departure_pending() {
                 true => Lifecycle::Leaving { start_us: None, answer_us: 0 },

@@ -3,8 +3,8 @@
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    DatagramQueue, Downstream, GapRanges, GapReport, MAX_MESSAGE_BYTES, Phase, Refusal, RepeatCredit, ReplicaRole,
-    Upstream,
+    DatagramQueue, Downstream, GapRanges, GapReport, LossLevel, MAX_MESSAGE_BYTES, Phase, Refusal, RepeatCredit,
+    ReplicaRole, SILENCE_GRACE_US, StreamBuffer, Upstream,
 };
 
 use super::{Lifecycle, Session};
@@ -58,8 +58,9 @@ impl Session {
         let route_source = SocketAddr::new(source.ip().to_canonical(), source.port());
         let Some(source) = self.connections.find_server(route_source).filter(|_| !self.is_closed()) else { return };
         let previous_leader = self.connections.get_leader();
+        let mut stream = StreamBuffer::new();
         let Some(Received { message, sent_us, lost_count }) =
-            self.connections.receive(now_us, route_source, datagram, observer)
+            self.connections.receive(now_us, route_source, datagram, &mut stream, observer)
         else {
             return;
         };
@@ -74,10 +75,16 @@ impl Session {
         }
         self.is_seated |= message.is_seated;
         self.downlink_loss.handle_arrival(lost_count);
+        let lost_count = lost_count.unwrap_or(0);
         self.link_quality.handle_arrival(lost_count);
         if self.connections.get_leader() != previous_leader {
             self.checksums.clear_acknowledgements();
             self.input_repeats.start_repair();
+        }
+        if message.role == ReplicaRole::Leader && self.connections.get_leader() == Some(source) {
+            let frame_count = message.frames_per_datagram.map_or(1, u32::from);
+            self.clock.set_frames_per_datagram(frame_count.max(self.settings.frames_per_datagram));
+            self.are_copies_declined = message.declines_copies;
         }
         if let Some(frame_count) = message.checksum_acknowledgement {
             self.checksums.handle_acknowledgement(frame_count);
@@ -104,8 +111,12 @@ impl Session {
         let has_grown = message.entries.is_some_and(|span| {
             self.log.receive_span((source, message.epoch), &span, message.receipt_tag, &self.settings, observer)
         });
+        // The backend's pause samples no inputs. It ends with a new schedule.
+        if self.log.is_paused() {
+            self.clock.clear_schedule();
+        }
         if has_grown {
-            self.input_repeats.handle_progress(now_us, self.settings.get_round_us());
+            self.input_repeats.handle_progress(now_us, self.settings.get_round_us() + self.get_group_delay_us());
         }
         self.check_downlink(now_us, &message, lost_count);
         // Before the start, and during a spectator's delay, a healthy room has no entries to send.
@@ -118,13 +129,15 @@ impl Session {
         // A replica serves an ended room's log without a claim.
         self.is_seated |= self.log.has_ended();
         if self.log.get_backlog_count() > 0 {
-            self.next_round_us = self.next_round_us.min(self.last_round_us + CATCH_UP_ROUND_INTERVAL_US);
+            let interval_us = CATCH_UP_ROUND_INTERVAL_US + self.get_group_delay_us();
+            self.next_round_us = self.next_round_us.min(self.last_round_us + interval_us);
         }
     }
 
     /// Fails a player who falls further and further behind. A spectator just watches with a growing delay.
     fn check_downlink(&mut self, now_us: u64, message: &Downstream<'_>, lost_count: u32) {
-        if message.is_throttled || self.is_spectator() || self.lifecycle != Lifecycle::Active {
+        let is_limited_by_server = message.is_throttled || message.frames_per_datagram.is_some();
+        if is_limited_by_server || self.is_spectator() || self.lifecycle != Lifecycle::Active {
             self.downlink_monitor.reset();
         } else if message.entries.is_some() {
             let (length, backlog_count) = (self.log.get_length(), self.log.get_backlog_count());
@@ -138,6 +151,12 @@ impl Session {
     /// Returns whether so many entries are missing that predicting is useless. Fewer are a gap under repair.
     pub(super) fn has_backlog(&self) -> bool {
         self.log.get_backlog_count() > self.config.prediction_window_frames || self.log.is_backlog_unknown()
+    }
+
+    /// Returns what an overloaded leader's groups of frames add to the time between datagrams.
+    fn get_group_delay_us(&self) -> u64 {
+        let frame_count = self.clock.get_cadence().get_frames_per_datagram() - self.settings.frames_per_datagram;
+        u64::from(frame_count) * self.clock.get_tick_us()
     }
 
     /// Returns for how many ticks a frame may be late without freezing this client.
@@ -167,23 +186,32 @@ impl Session {
 
     fn transmit_round(&mut self, now_us: u64, datagrams: &mut DatagramQueue, observer: &mut impl Observer) {
         let is_round_due = now_us >= self.next_round_us;
-        if self.is_closed() || !(is_round_due || self.connections.is_reply_due()) {
+        if self.is_closed() || self.local_room.is_some() || !(is_round_due || self.connections.is_reply_due()) {
             return;
         }
         let has_backlog = self.has_backlog();
-        let is_live = self.clock.get_tick_count() > 0 && !self.log.has_all_frames() && !has_backlog;
+        let is_live =
+            self.clock.get_tick_count() > 0 && !self.log.has_all_frames() && !self.log.is_paused() && !has_backlog;
         let min_silence_timeout_us = match self.is_spectator() {
+            _ if self.log.is_paused() => IDLE_SILENCE_TIMEOUT_US,
             true if self.log.get_phase() == Phase::Running && !has_backlog => SPECTATOR_SILENCE_TIMEOUT_US,
             false if is_live => MIN_SILENCE_TIMEOUT_US,
             // The match ends once the leader has the final checksums.
             false if self.log.has_all_frames() => SPECTATOR_SILENCE_TIMEOUT_US,
             _ => IDLE_SILENCE_TIMEOUT_US,
         };
+        // An overloaded leader loses datagrams, and hedges would add to the load.
+        let overload_margin_us = 3 * self.get_group_delay_us();
+        let can_afford_copy = self.input_repeats.can_afford_copy() && !self.are_copies_declined;
+        let may_copy_inputs = is_live && can_afford_copy && !self.is_spectator() && !self.connections.is_relayed();
         let round = Round {
             now_us,
             rtt_us: self.link_quality.get_rtt_us(),
-            silence_timeout_us: (2 * self.clock.get_tick_us()).clamp(min_silence_timeout_us, IDLE_SILENCE_TIMEOUT_US),
-            deferral_us: if is_live { self.clock.get_cadence().get_deferral_us() } else { 0 },
+            silence_timeout_us: (2 * self.clock.get_tick_us()).clamp(min_silence_timeout_us, IDLE_SILENCE_TIMEOUT_US)
+                + overload_margin_us,
+            deferral_us: if is_live { self.clock.get_cadence().get_deferral_us() + overload_margin_us } else { 0 },
+            grace_us: if may_copy_inputs { SILENCE_GRACE_US } else { 0 },
+            overload_margin_us,
             receipt: self.log.receipt.filter(|receipt| receipt.length >= self.log.get_length()),
             frame_count: self.log.get_frame_count(),
             has_unchanged_input: self
@@ -195,7 +223,7 @@ impl Session {
             has_narrow_uplink: self.input_repeats.is_uplink_narrow(),
             has_narrow_downlink: self.downlink_queue.is_narrow(now_us),
             has_downlink_queue: self.downlink_queue.has_queue(now_us),
-            can_afford_copy: self.input_repeats.can_afford_copy(),
+            can_afford_copy,
             is_reply_only: !is_round_due,
         };
         if self.lifecycle == Lifecycle::Ending {
@@ -210,8 +238,9 @@ impl Session {
             self.link_quality.stall_end_us = now_us;
             self.downlink_monitor.discount_stall(interval_us, self.settings.count_frames(interval_us));
         }
-        self.next_round_us =
-            now_us + if self.is_spectator() { SPECTATOR_ROUND_INTERVAL_US } else { IDLE_ROUND_INTERVAL_US };
+        self.next_round_us = now_us
+            + if self.is_spectator() { SPECTATOR_ROUND_INTERVAL_US } else { IDLE_ROUND_INTERVAL_US }
+            + self.get_group_delay_us();
         self.lifecycle = match self.lifecycle {
             Lifecycle::Ending if self.rollback.requests.is_drained() => Lifecycle::Ended,
             Lifecycle::Leaving { start_us, answer_us } => {
@@ -254,11 +283,16 @@ impl Session {
                 && !self.is_awaiting_snapshot(),
             is_leaving,
             has_finished: self.lifecycle == Lifecycle::Ending,
-            wants_duplicates: self.downlink_loss.needs_duplicates(self.count_slack_ticks()),
+            loss_level: match self.downlink_loss.get_level(self.count_slack_ticks()) {
+                LossLevel::Severe if self.get_group_delay_us() > 0 => LossLevel::Ordinary,
+                level => level,
+            },
             awaits_snapshot: self.is_awaiting_snapshot(),
             acknowledged_length: self.log.get_length(),
             gaps: self.log.build_gap_report(&mut gap_ranges),
             loss_run_length: self.downlink_loss.get_run_length(),
+            tolerates_silence: round.grace_us > 0,
+            accepts_compact_form: true,
             wait_tolerance_2ms: self.clock.get_wait_tolerance_2ms(),
             ..Upstream::default()
         };
@@ -327,7 +361,9 @@ impl Session {
         datagrams: &mut DatagramQueue,
         observer: &mut impl Observer,
     ) {
-        let is_duplicated = !round.is_reply_only && self.input_repeats.can_use_duplicates(self.count_slack_ticks());
+        let is_duplicated = !round.is_reply_only
+            && self.get_group_delay_us() == 0
+            && self.input_repeats.can_use_duplicates(self.count_slack_ticks());
         let (local_inputs, writer, repeats) = (&self.local_inputs, &mut self.runs_writer, &mut self.input_repeats);
         let max_bytes = MAX_MESSAGE_BYTES
             - Upstream::MAX_FIXED_BYTES

@@ -14,6 +14,13 @@ impl Session {
         self.rollback.enable_custom_prediction();
     }
 
+    /// For a load generator without a game: predicted frames get no requests, so no saved state is valid. The session's
+    /// datagrams and its window stay the same.
+    #[doc(hidden)]
+    pub fn skip_predictions(&mut self) {
+        self.rollback.skip_predictions();
+    }
+
     /// Answers the `PredictInputs` request that was polled last. `input` replaces the prediction for `seat`, also if
     /// that is a late or absent marker.
     pub fn set_predicted_input(&mut self, seat: usize, input: &[u8]) -> Result<(), ActionError> {

@@ -24,6 +24,9 @@ impl Session {
     }
 
     pub fn advance_observed(&mut self, now_us: u64, observer: &mut impl Observer) -> AdvanceReport {
+        if self.local_room.is_some() {
+            return self.advance_local(now_us, observer);
+        }
         self.check_timeout(now_us);
         self.presses.expire_presses(now_us, self.clock.get_tick_us());
         self.advance_snapshot_join(now_us, observer);
@@ -45,8 +48,8 @@ impl Session {
         } else {
             if tick_count > 0 {
                 skipped_frame_count = self.sample_inputs(observer);
-                // The first input of a pair waits for the second.
-                if self.clock.get_tick_count() % self.settings.frames_per_datagram < tick_count {
+                // The inputs of a group wait for its last one.
+                if self.clock.get_tick_count() % self.clock.get_cadence().get_frames_per_datagram() < tick_count {
                     self.next_round_us = now_us;
                 }
             }
@@ -92,6 +95,18 @@ impl Session {
         let is_frozen =
             tick_count > 0 && report.new_frame_count == 0 && report.frame < limits.match_end.min(target_frame);
         AdvanceReport { tick_count, skipped_frame_count, is_frozen, ..report }
+    }
+
+    /// Returns the share of a tick that has passed since the latest one at the latest `advance`, from 0 to 1. A game that
+    /// renders faster than it ticks can draw that far between its previous and its current state.
+    pub fn get_tick_phase(&self) -> f32 {
+        let next_tick_us = match &self.local_room {
+            Some(room) => room.find_next_tick_us(&self.settings),
+            None if self.is_spectator() => Some(self.playback.get_next_tick_us(&self.settings)),
+            None => self.clock.get_next_tick_us(),
+        };
+        let remaining_us = next_tick_us.map_or(0, |tick_us| tick_us.saturating_sub(self.now_us));
+        (1.0 - remaining_us as f32 / self.clock.get_tick_us() as f32).max(0.0)
     }
 
     fn check_timeout(&mut self, now_us: u64) {

@@ -26,7 +26,7 @@ fn measure_room(settings: RoomSettings, prediction_window_frames: u32, change_pr
 }
 
 #[test]
-fn only_a_player_with_slack_gets_frames_without_a_roommates_change_deferred() {
+fn only_a_player_with_slack_gets_frames_without_another_players_change_deferred() {
     for (prediction_window_frames, expected_counts) in [(30, [150, 300]), (8, [300, 300])] {
         let world = measure_match(prediction_window_frames, [1.0, 0.0]);
         for (player, expected_count) in world.players.iter().zip(expected_counts) {
@@ -90,4 +90,54 @@ fn pairs_halve_the_datagrams_and_survive_a_failover_and_an_odd_frame_limit() {
         assert!(player.stats.max_receipt_gap_us < 130_000, "{:?}", player.stats);
     }
     world.assert_histories_agree();
+}
+
+/// Returns the mean size of the datagrams to player 0 in 10 s, on a downlink that loses one in `loss_period`.
+fn measure_datagram_bytes(loss_period: Option<u32>) -> f64 {
+    let mut world = measure_match(30, [1.0, 1.0]);
+    world.players[0].set_rtt_ms(80);
+    world.players[0].downlink.loss_period = loss_period;
+    world.run_for_ms(20_000);
+    let downlink = &mut world.players[0].downlink;
+    (downlink.datagram_counts, downlink.byte_count) = Default::default();
+    world.run_for_ms(10_000);
+    world.assert_histories_agree();
+    let downlink = &world.players[0].downlink;
+    downlink.byte_count as f64 / f64::from(downlink.datagram_counts.iter().sum::<u32>())
+}
+
+#[test]
+fn a_player_with_slack_gets_repeats_only_for_frequent_loss() {
+    // A frame has two whole inputs.
+    const FRAME_BYTES: f64 = 18.0;
+    let lossless_bytes = measure_datagram_bytes(None);
+    for (loss_period, expected_count) in [(400, 0.0), (20, 1.0)] {
+        let extra_bytes = measure_datagram_bytes(Some(loss_period)) - lossless_bytes;
+        let repeat_count = extra_bytes / FRAME_BYTES;
+        assert_eq!(repeat_count.round(), expected_count, "one loss in {loss_period}: {repeat_count}");
+    }
+}
+
+/// Delays the downlink of player 0 for 45 ms, five times a second.
+fn run_with_short_silences(world: &mut World, duration_s: u64) {
+    for _ in 0..5 * duration_s {
+        world.players[0].downlink.hold_until_us = world.now_us + 45_000;
+        world.run_for_ms(200);
+    }
+}
+
+#[test]
+fn recurring_short_silences_cause_no_answers_from_followers_and_no_slower_failover() {
+    let mut world = measure_match(8, [1.0, 1.0]);
+    run_with_short_silences(&mut world, 1);
+    world.players[0].downlink.datagram_counts = [0; 3];
+    run_with_short_silences(&mut world, 6);
+    let (leader, counts) = (world.get_leader(), world.players[0].downlink.datagram_counts);
+    // Each follower answers a keepalive every 3 s.
+    assert!(counts.iter().sum::<u32>() - counts[leader] <= 4, "{counts:?}");
+    world.is_running[leader] = false;
+    world.measure_for_ms(1000);
+    let [stats, reference] = [0, 1].map(|index| &world.players[index].stats);
+    assert_eq!((stats.missed_count, stats.frozen_count), (0, 0));
+    assert!(stats.max_receipt_gap_us <= reference.max_receipt_gap_us + 1000, "{stats:?}\n{reference:?}");
 }

@@ -56,6 +56,28 @@ fn desync_names_the_first_frame_and_the_minority() {
 }
 
 #[test]
+fn desync_dump_has_the_first_differing_state_after_an_outage_and_much_later() {
+    for outage_ms in [0, 3000] {
+        let config = SessionConfig { prediction_window_frames: 8, ..Default::default() };
+        let mut world = World::with_players(SETTINGS, config);
+        world.players[1].desync_frame = Some(90);
+        while world.players[1].get_confirmed_frame_count() < 91 {
+            world.run_for_ms(1);
+        }
+        assert_eq!(world.players[0].session.create_desync_dump(), None);
+        world.players[1].set_link_up(false);
+        world.run_for_ms(outage_ms);
+        world.players[1].set_link_up(true);
+        world.run_for_ms(15_000);
+        for (seat, player) in world.players.iter().enumerate() {
+            let dump = player.session.create_desync_dump().unwrap();
+            let states = [dump.previous_state.unwrap(), dump.state].map(|state| (state.frame, state.bytes));
+            assert_eq!(states, [(89, vec![0]), (90, vec![seat as u8])], "outage_ms={outage_ms}");
+        }
+    }
+}
+
+#[test]
 fn one_client_plays_several_seats() {
     let couch_seats = SeatSet::from_iter([0, 2]);
     let mut world = World::with_room(SETTINGS.with_seat_count(3), vec![couch_seats]);

@@ -2,8 +2,11 @@
 
 mod cadence;
 mod features;
+mod local;
 mod netcode;
 mod offline;
+mod paths;
+mod replays;
 mod session_boundaries;
 mod simulation_options;
 mod situations;

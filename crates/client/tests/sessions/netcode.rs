@@ -45,7 +45,7 @@ fn own_missed_input_is_rolled_back() {
 }
 
 #[test]
-fn silent_player_does_not_freeze_a_roommate() {
+fn silent_player_does_not_freeze_another_player() {
     for prediction_window_frames in [4, 8, 30] {
         let mut world = World::with_players(SETTINGS, SessionConfig { prediction_window_frames, ..Default::default() });
         world.run_for_ms(3000);
@@ -53,6 +53,48 @@ fn silent_player_does_not_freeze_a_roommate() {
         world.measure_for_ms(3000);
         world.players[1].assert_plays_cleanly(180);
     }
+}
+
+#[test]
+fn silent_quit_stalls_another_player_once_and_for_under_100_ms() {
+    for prediction_window_frames in [10, 30] {
+        let mut world = World::with_players(SETTINGS, SessionConfig { prediction_window_frames, ..Default::default() });
+        world.run_for_ms(3000);
+        world.players[0].execution = Execution::Stalled;
+        world.measure_for_ms(150);
+        let gap_us = world.players[1].stats.max_receipt_gap_us;
+        assert!((40_000..100_000).contains(&gap_us), "gap_us is {gap_us} at a window of {prediction_window_frames}");
+        world.measure_for_ms(1000);
+        world.players[1].assert_latency_below(45_000);
+    }
+}
+
+/// Holds the uplink of player 0 for 180 ms once in `interval_ms`, and returns the match after measuring 15 s of that.
+fn measure_spikes(interval_ms: u64) -> World {
+    let mut world = World::with_players(SETTINGS, SessionConfig::default());
+    world.players.iter_mut().for_each(|player| player.change_probability = 1.0);
+    world.run_for_ms(3000);
+    for _ in 0..2 {
+        world.measure_for_ms(0);
+        for _ in 0..15_000 / interval_ms {
+            world.players[0].uplink.hold_until_us = world.now_us + 180_000;
+            world.run_for_ms(interval_ms);
+        }
+    }
+    world
+}
+
+#[test]
+fn lag_switch_costs_its_user_inputs_and_deepens_another_players_rollbacks_by_at_most_four_frames() {
+    let world = measure_spikes(1500);
+    let (missed_count, rollback_frames) =
+        (world.players[0].stats.missed_count, world.players[1].stats.max_rollback_frames);
+    assert!(missed_count >= 30 && rollback_frames <= 6, "{missed_count} missed, rollbacks of {rollback_frames} frames");
+}
+
+#[test]
+fn occasional_spikes_cost_no_input() {
+    assert_eq!(measure_spikes(7500).players[0].stats.missed_count, 0);
 }
 
 /// Returns a match in which player 0 has used a lag switch. A third player's input always changes, so no frame is deferred.
@@ -72,7 +114,7 @@ fn measure_lag_switch(seat_count: usize, prediction_window_frames: u32) -> World
 }
 
 #[test]
-fn lag_switch_cannot_hold_a_roommate_in_deep_rollback() {
+fn lag_switch_cannot_hold_another_player_in_deep_rollback() {
     for (seat_count, window_frames) in [(2, 8), (3, 30)] {
         let latency_us = measure_lag_switch(seat_count, window_frames).players[1].get_mean_latency_us();
         assert!(latency_us < 40_000, "{latency_us} us at a window of {window_frames}");
@@ -110,10 +152,22 @@ fn hedging_is_bounded_while_the_leader_keeps_lagging() {
 }
 
 #[test]
-fn spike_within_max_wait_costs_no_input() {
+fn first_spike_of_a_link_costs_only_the_inputs_that_are_due_during_it() {
+    let mut world = World::with_players(SETTINGS.with_max_wait_ms(200), SessionConfig::default());
+    world.run_for_ms(2000);
+    world.players[0].uplink.hold_until_us = world.now_us + 190_000;
+    world.measure_for_ms(1000);
+    assert!((7..=11).contains(&world.players[0].stats.missed_count), "{:?}", world.players[0].stats);
+    world.players[1].assert_plays_cleanly(60);
+}
+
+#[test]
+fn spike_within_max_wait_costs_no_input_on_a_link_that_has_had_one() {
     for (max_wait_ms, expected_missed_counts) in [(200, 0..=0), (50, 7..=10)] {
         let mut world = World::with_players(SETTINGS.with_max_wait_ms(max_wait_ms), SessionConfig::default());
         world.run_for_ms(1500);
+        world.players[0].uplink.hold_until_us = world.now_us + 45_000;
+        world.run_for_ms(500);
         world.players[0].uplink.hold_until_us = world.now_us + 190_000;
         world.measure_for_ms(1000);
         assert!(expected_missed_counts.contains(&world.players[0].stats.missed_count), "{:?}", world.players[0].stats);

@@ -51,7 +51,7 @@ fn falsify_state(state: &mut Vec<u8>) {
 }
 
 #[test]
-fn joiners_with_a_2_ms_step_are_live_within_1500_ms_at_any_snapshot_age_and_roommates_see_the_catch_up() {
+fn joiners_with_a_2_ms_step_are_live_within_1500_ms_at_any_snapshot_age_and_other_players_see_the_catch_up() {
     for age_ms in [0, 900, 1750, 1850] {
         let mut world = create_match(4);
         world.players.iter_mut().for_each(|player| player.set_rtt_ms(60));
@@ -100,7 +100,7 @@ fn joins_survive_the_death_of_any_server_at_any_step() {
 }
 
 #[test]
-fn lone_opponents_snapshot_is_never_used() {
+fn single_opponents_snapshot_is_never_used() {
     let mut world = create_match(2);
     world.run_for_ms(2700);
     (world.players[0].edit_snapshot, world.players[1].execution) = (falsify_state, Execution::Suspended);
@@ -111,7 +111,8 @@ fn lone_opponents_snapshot_is_never_used() {
 
     let room_id = world.get_room().room_id;
     world.call_api(ApiRequest::KickSeat { room_id, seat: 1, generation: None });
-    let response = world.call_api(ApiRequest::CreateSeatToken { room_id, seat: 1, is_backfill: true });
+    let response =
+        world.call_api(ApiRequest::CreateSeatToken { room_id, seat: 1, is_backfill: true, players: Vec::new() });
     let ApiResponse::SeatToken { token, .. } = response else { panic!("{response:?}") };
     let successor = add_joiner(&mut world, &token);
     world.run_for_ms(500);

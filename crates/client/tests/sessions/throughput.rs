@@ -85,8 +85,7 @@ fn measure_lag_after_outage(has_failover: bool) -> u32 {
 }
 
 #[test]
-#[should_panic(expected = "frames after a failover")]
-fn known_issue_a_failover_does_not_throttle_a_catch_up() {
+fn a_failover_does_not_throttle_a_catch_up() {
     let lag_count = measure_lag_after_outage(false);
     assert!(lag_count < 60, "the player lags by {lag_count} frames without a fault");
     let lag_count = measure_lag_after_outage(true);

@@ -1,10 +1,10 @@
 //! The part of the interface through which a node decides where the replicas of its running rooms go.
 
-use std::collections::BTreeSet;
-
-use framelog_protocol::{LeaderPreference, Member, NodeId, Zone};
+use framelog_metadata::MemberState;
+use framelog_protocol::{BootId, LeaderPreference, Member, NodeId, ServerId};
 
 use super::Cluster;
+use crate::view::{ViewEntry, is_same_server};
 use crate::{MoveRequest, NodeLoad, NodeReport, NodeState, PlacementHost};
 
 impl Cluster {
@@ -61,24 +61,6 @@ impl Cluster {
         self.state.get_load(host)
     }
 
-    /// Returns whether the recently failed servers, which may run behind a partition, outnumber and outweigh the running
-    /// ones. An equal number does not: it remains when each server has been killed and replaced under a new id.
-    pub fn is_in_minority(&self) -> bool {
-        let view = self.state.membership.get_view();
-        let running_ids = self.iter_running_members().map(|member| member.id.node_id.server_id);
-        !view.has_majority && 2 * BTreeSet::from_iter(running_ids).len() < view.count_voting_servers()
-    }
-
-    /// Returns the cost of the largest room that has capacity to move here because it lacks this zone.
-    pub fn get_spare_cost(&self) -> u32 {
-        NodeLoad { room_capacity: self.state.config.room_capacity, ..self.state.local_rooms.load }.get_spare_cost()
-    }
-
-    /// Returns whether this node would put two replicas of a new room in one zone, until it soon has a copyset in `zone`.
-    pub fn is_seeking_copyset_in(&self, zone: Zone) -> bool {
-        zone != self.state.local.zone && self.state.copysets.is_seeking_zone(self.state.now_us, zone)
-    }
-
     pub fn get_capacity_share(&self, cost: u32) -> f32 {
         NodeLoad { room_capacity: self.state.config.room_capacity, ..NodeLoad::default() }
             .get_capacity_share(cost as f32)
@@ -110,13 +92,48 @@ impl Cluster {
         self.state.copysets.stability.is_unstable(node_id)
     }
 
-    /// Returns whether a node has completed a drain and not started again, as far as the running nodes know.
+    /// Returns whether a node will never run again with its data: it has completed a drain and not started since, or an
+    /// operator has forgotten its disk.
     pub fn has_node_departed(&self, node_id: NodeId) -> bool {
-        let view = self.state.membership.get_view();
-        view.is_settled
-            && view.has_majority
-            && !self.is_catching_up()
-            && self.state.completeness.get_unconfirmed_nodes().has_departed(view, node_id)
+        let (view, registry) = (self.state.membership.get_view(), &self.outbox.registry);
+        let is_unlisted = || match registry.get_member(node_id.server_id) {
+            Some(server) => server.state == MemberState::Left || view.is_thread_removed(node_id),
+            // The table drops old rows of servers that have left. A server is ready only once it has the whole table.
+            None => registry.get_status().is_some_and(|status| status.is_ready),
+        };
+        view.is_settled && view.get_entry(node_id).map_or_else(is_unlisted, |entry| entry.has_handed_over)
+            || self.is_server_forgotten(node_id.server_id)
+    }
+
+    /// Returns whether an operator has declared the server's disk destroyed, and no server with its id is running. It
+    /// needs no leader of the registry.
+    pub fn is_server_forgotten(&self, server_id: ServerId) -> bool {
+        let entries = self.state.membership.get_view().get_server_entries(server_id);
+        self.outbox.registry.get_member(server_id).is_some_and(|server| server.state == MemberState::Forgotten)
+            && entries.iter().all(|entry| entry.state == NodeState::Down)
+    }
+
+    /// Returns the servers for which [`Self::is_server_forgotten`] holds. It visits the whole member table.
+    pub fn list_forgotten_servers(&self) -> Vec<ServerId> {
+        let forgotten = self.outbox.registry.iter_members().filter(|server| server.state == MemberState::Forgotten);
+        forgotten.map(|server| server.server_id).filter(|server_id| self.is_server_forgotten(*server_id)).collect()
+    }
+
+    /// Returns whether the servers of which some run is known outnumber the others that the disk named at the start.
+    pub fn has_discovered_most_servers(&self) -> bool {
+        let (membership, registry) = (&self.state.membership, &self.outbox.registry);
+        let view = membership.get_view();
+        let is_in_contact = |entry: &ViewEntry| entry.member.id.boot_id != BootId::UNKNOWN && !entry.has_handed_over;
+        let lacks_contact = |server_id: &&ServerId| {
+            view.get_server_entries(**server_id).iter().all(|entry| !is_in_contact(entry) && !entry.has_handed_over)
+                && registry
+                    .get_member(**server_id)
+                    .is_none_or(|server| !matches!(server.state, MemberState::Left | MemberState::Forgotten))
+        };
+        let contact_count =
+            view.get_entries().chunk_by(is_same_server).filter(|server| server.iter().any(is_in_contact)).count();
+        registry.get_status().is_some()
+            && membership.get_expected_servers().iter().filter(lacks_contact).count() < contact_count.max(1)
     }
 
     /// Iterates over the nodes that gossip reports as alive or draining, the local one included.

@@ -42,12 +42,10 @@ impl Cluster {
         self.state.archive.has_expired(room_id)
     }
 
-    /// Returns the retention that has passed for the room's record, which is all of it once that has expired.
+    /// Returns the retention that has passed for the room's record, or `u32::MAX` once that has expired.
     pub fn get_record_age_s(&self, room_id: RoomId) -> Option<u32> {
         let age_s = self.state.archive.get_age_us(room_id).map(|age_us| (age_us / 1_000_000) as u32);
-        age_s.or_else(|| {
-            self.has_record_expired(room_id).then(|| (self.state.config.get_retention_us() / 1_000_000) as u32)
-        })
+        age_s.or_else(|| self.has_record_expired(room_id).then_some(u32::MAX))
     }
 
     /// Takes in the age of another node's record of a room that has a local replica.
@@ -60,7 +58,14 @@ impl Cluster {
         self.state.archive.set_optional_copy_budget(byte_count / u64::from(self.state.config.thread_count.max(1)));
     }
 
-    /// Stores the records of the changed rooms and deletes expired ones, in place of [`Self::advance`]. It sends nothing.
+    /// Deletes the records of earlier runs whose retention has passed, without the registry. Call it only while the node
+    /// cannot start before its disk has space.
+    pub fn delete_overdue_records(&mut self, now_us: u64) {
+        self.state.now_us = now_us;
+        self.state.delete_overdue_records();
+    }
+
+    /// Stores the records of the changed rooms and deletes unused packs, in place of [`Self::advance`]. It sends nothing.
     pub fn advance_archive_offline(&mut self, now_us: u64, host: &mut dyn Host) {
         self.run_action(now_us, host, |state, context| {
             while let Some(room_id) = state.changed_rooms.pop_first() {

@@ -4,7 +4,7 @@ use framelog_archive::Archive;
 use framelog_fs::FileSystem;
 use framelog_protocol::{MAX_WAIT_MS, Replay, RoomId, RoomSettings};
 
-use crate::archived_result::{self, KEY_RETENTION_US, Origin, RESULT_VERSION, encode_fields};
+use crate::archived_result::{self, KEY_RETENTION_US, Origin, encode_fields};
 use crate::{RoomInfo, SeatStatus};
 
 pub(crate) fn decode_result(version: u8, fields: &[u8]) -> Option<RoomInfo> {
@@ -30,17 +30,21 @@ pub(crate) fn decode_result(version: u8, fields: &[u8]) -> Option<RoomInfo> {
         generations,
         seat_groups,
         outcomes: None,
+        metadata: Box::default(),
+        report: None,
+        namespace: Box::default(),
+        supervision: None,
     })
 }
 
 /// Returns the result of `room_id` in the current version, with the request from
-/// its replay, unless it has that version or its key has expired. It blocks.
+/// its replay, if it has version 1 or 2 and its key has not expired. It blocks.
 pub(crate) fn upgrade_result(archive: &Archive, file_system: &dyn FileSystem, room_id: RoomId) -> Option<Vec<u8>> {
     archive.get_age_us(room_id).filter(|age_us| *age_us < KEY_RETENTION_US)?;
     let info = archived_result::decode_result(
-        archive.get_result(room_id).filter(|bytes| !bytes.starts_with(&[RESULT_VERSION]))?,
+        archive.get_result(room_id).filter(|bytes| matches!(bytes.first(), Some(1 | 2)))?,
     )?;
     let history = Replay::decode_first_entry(&archive.read_first_block(file_system, room_id).ok()?).ok()?;
     let has_players = info.seats.iter().any(|status| matches!(status, SeatStatus::Claimed | SeatStatus::Left));
-    Some(encode_fields(info, Origin { creation: history.get_creation().clone(), has_players }, None))
+    Some(encode_fields(info, Origin { creation: history.get_creation().clone(), has_players }))
 }

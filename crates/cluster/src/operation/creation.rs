@@ -1,151 +1,393 @@
-//! A creation request on the node that received it: validation, forwarding to a coordinator, and the tokens.
+//! A creation, on the node that received the request: get an id from the registry, have a first leader commit entry 0,
+//! and register the room. Only a registered room gets tokens. See journal/registry/creation-through-the-registry.md.
 
-use framelog_protocol::{Creation, Grant, LeaderPreference, MAX_METADATA_BYTES, Member, RoomSettings, SeatSet};
+use framelog_metadata::{Binding, MemberState, Request as RegistryRequest, RequestError, RequestResult, Response};
+use framelog_protocol::{BootId, Creation, Grant, LeaderPreference, Member, MemberId, RoomId, ServerAddress};
 
-use super::{JOIN_TIMEOUT_US, Operation, Outcome, Round, SILENCE_TIMEOUT_US};
-use crate::directory::{KEYLESS_HASH_MASK, KeyBinding};
-use crate::host::list_token_addresses;
-use crate::message::{Context, Reply, Request};
-use crate::view::{Shard, View};
-use crate::{
-    ApiError, ApiResponse, CreatedRoom, FirstServerIds, MAX_IDEMPOTENCY_KEY_BYTES, SeatToken, UnavailableReason,
-};
+use super::{Call, Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US};
+use crate::creation_request::{build_key, compute_request_digest, get_key_hash};
+use crate::message::{Context, Reply, Request, RoomOrder};
+use crate::placement::{Placement, get_room_cost};
+use crate::view::{Shard, View, hash_member_id, mix_bits};
+use crate::{ApiError, ApiResponse, CreatedRoom, SeatToken, UnavailableReason};
 
 const TIMEOUT_US: u64 = 3_500_000;
-/// How long the first coordinator may work, besides its round trips, before a second one is asked. The first may reach
-/// the local node and no other.
-const SECOND_COORDINATOR_DELAY_US: u64 = 450_000;
-/// The request itself, both phases of Paxos, a search, and the creation with its commit.
-const COORDINATION_ROUND_TRIP_COUNT: u64 = 6;
+/// How long a creation waits for a node that has just started to learn of the others.
+const JOIN_TIMEOUT_US: u64 = 1_000_000;
+/// How long a first leader may take to commit entry 0, besides two round trips, before another placement is tried too.
+const NEXT_PLACEMENT_DELAY_US: u64 = 300_000;
+/// Two suggestions balance the load almost as well as three, and gossip lists a dead adviser as alive for seconds.
+const THIRD_SUGGESTION_TIMEOUT_US: u64 = 10_000;
+/// No leader counts as silent or slow before this multiple of the usual commit latency, so that load adds no rooms.
+const COMMIT_LATENCY_FACTOR: u64 = 3;
+/// How long a request waits, besides two round trips, for a node to accept rooms again. A node takes up to 400 ms to
+/// notice that its overload has ended.
+const ADMISSION_TIMEOUT_US: u64 = 500_000;
+/// How many nodes of a preferred server or zone may refuse a room before the suggestions are tried.
+const MAX_PREFERRED_LEADER_COUNT: usize = 3;
 
-pub(super) fn hash_idempotency_key(key: &str) -> Result<u128, ApiError> {
-    if !(1..=MAX_IDEMPOTENCY_KEY_BYTES).contains(&key.len()) {
-        let message =
-            format!("idempotency_key must have 1 to {MAX_IDEMPOTENCY_KEY_BYTES} bytes, but has {}", key.len());
-        return Err(ApiError::InvalidRequest { field: "idempotency_key", message });
-    }
-    Ok(xxhash_rust::xxh3::xxh3_128(key.as_bytes()))
+enum RegistryStep {
+    Idle,
+    AwaitingId,
+    /// No leader has been given this id. None is given to two, because even one that refuses may get a duplicate.
+    HoldingId(RoomId),
+    Registering {
+        room_id: RoomId,
+        token_addresses: Vec<ServerAddress>,
+    },
 }
 
-/// Returns entry 0 for a request, in a canonical form. `random_hash` stands in for a missing key.
-pub(crate) fn validate_creation(
-    settings: RoomSettings,
-    mut seat_groups: Vec<SeatSet>,
-    metadata: String,
-    idempotency_key: Option<&str>,
-    random_hash: u128,
-) -> Result<Creation, ApiError> {
-    let reject = |field, message| Err(ApiError::InvalidRequest { field, message });
-    if let Err(error) = settings.validate() {
-        return reject(error.field, error.to_string());
-    }
-    let idempotency_hash = idempotency_key.map_or(Ok(random_hash & !KEYLESS_HASH_MASK), hash_idempotency_key)?;
-    if metadata.len() > MAX_METADATA_BYTES {
-        let message = format!("metadata must have at most {MAX_METADATA_BYTES} bytes, but has {}", metadata.len());
-        return reject("metadata", message);
-    }
-    let mut grouped_seats = SeatSet::EMPTY;
-    for group in &seat_groups {
-        if group.is_empty() {
-            return reject("seat_groups", "seat_groups contains an empty group".to_owned());
-        }
-        for seat in group.iter() {
-            if seat >= settings.seat_count {
-                let message = format!("seat_groups contains seat {seat}, but seat_count is {}", settings.seat_count);
-                return reject("seat_groups", message);
-            }
-            if grouped_seats.contains(seat) {
-                return reject("seat_groups", format!("seat_groups contains seat {seat} more than once"));
-            }
-            grouped_seats.insert(seat);
-        }
-    }
-    seat_groups.extend((0..settings.seat_count).filter(|&seat| !grouped_seats.contains(seat)).map(SeatSet::from_seat));
-    seat_groups.sort_unstable_by_key(|group| group.iter().next());
-    let (seat_groups, metadata) = (seat_groups.into_iter().collect(), metadata.into());
-    Ok(Creation { settings, idempotency_hash, seat_groups, leader_preference: None, metadata })
+pub(crate) struct RoomCreation {
+    request_id: u64,
+    creation: Creation,
+    leader_preference: Option<LeaderPreference>,
+    started_us: u64,
+    /// The node's recent time from an order to its commit, and that time of this request's room.
+    usual_commit_latency_us: u64,
+    commit_latency_us: Option<u64>,
+    registry_step: RegistryStep,
+    /// When that step's request is repeated, while the registry waits for the recovery of the key's room.
+    registry_retry_us: Option<u64>,
+    /// The untried nodes that match `leader_preference`. They go before `placements`.
+    preferred_leaders: Vec<Member>,
+    /// The untried suggestions, best last.
+    placements: Vec<Placement>,
+    /// The index of the first call that asks for suggestions, while those are awaited.
+    first_suggestion_index: Option<usize>,
+    next_suggestion_us: u64,
+    /// Why the latest placement failed.
+    refusal: UnavailableReason,
 }
 
-pub(crate) struct CreationRequest {
-    pub request_id: u64,
-    pub creation: Creation,
-    pub leader_preference: Option<LeaderPreference>,
+type Decision = Option<Result<ApiResponse, ApiError>>;
+
+impl Call {
+    fn is_suggestion(&self) -> bool {
+        matches!(self.request, Request::SuggestPlacement(_))
+    }
 }
 
-impl CreationRequest {
-    fn issue_tokens(&self, context: &Context, view: &View, binding: &KeyBinding) -> Result<ApiResponse, ApiError> {
-        if binding.creation != self.creation {
-            return Err(ApiError::IdempotencyConflict);
+fn iter_orders(round: &Round) -> impl Iterator<Item = (&Call, RoomId)> {
+    round.calls.iter().filter_map(|call| match &call.request {
+        Request::CreateRoom(order) => Some((call, order.room_id)),
+        _ => None,
+    })
+}
+
+/// Has the first leaders end every room but `kept_room_id`. If that message is lost, the leader learns it from the registry.
+fn abandon_rooms(round: &mut Round, context: &mut Context, kept_room_id: Option<RoomId>) {
+    let orders = iter_orders(round).filter(|(_, room_id)| Some(*room_id) != kept_room_id);
+    for (leader, room_id) in Vec::from_iter(orders.map(|(call, room_id)| (call.target, room_id))) {
+        round.send_request(context, leader, Request::AbandonRoom(room_id));
+    }
+    round.restart(context.now_us);
+}
+
+impl RoomCreation {
+    pub fn new(
+        now_us: u64,
+        request_id: u64,
+        creation: Creation,
+        leader_preference: Option<LeaderPreference>,
+        usual_commit_latency_us: u64,
+        view: &View,
+    ) -> Self {
+        let mut preferred_leaders = leader_preference.map_or_else(Vec::new, |preference| {
+            view.iter_alive().filter(|member| preference.matches_member(member)).copied().collect()
+        });
+        let salt = (creation.idempotency_hash >> 64) as u64;
+        preferred_leaders.sort_by_cached_key(|member| mix_bits(hash_member_id(member.id) ^ salt));
+        preferred_leaders.truncate(MAX_PREFERRED_LEADER_COUNT);
+        Self {
+            request_id,
+            creation,
+            leader_preference,
+            started_us: now_us,
+            usual_commit_latency_us,
+            commit_latency_us: None,
+            registry_step: RegistryStep::Idle,
+            registry_retry_us: None,
+            preferred_leaders,
+            placements: Vec::new(),
+            first_suggestion_index: None,
+            next_suggestion_us: now_us,
+            refusal: UnavailableReason::TooFewServers,
         }
-        let (room_id, settings) = (binding.room_id, self.creation.settings);
-        let members = view.get_entries().iter().map(|entry| &*entry.member);
-        let addresses = &list_token_addresses(&binding.client_addresses, members);
+    }
+
+    fn issue_tokens(&self, context: &Context, room_id: RoomId, addresses: &[ServerAddress]) -> ApiResponse {
+        let settings = self.creation.settings;
         let tokens = self.creation.seat_groups.iter().map(|&seats| SeatToken {
             seats,
             token: context.host.issue_token(room_id, Grant::Player { seats, generation: 0 }, &settings, addresses),
         });
-        Ok(ApiResponse::Created(CreatedRoom { room_id, settings, tokens: tokens.collect() }))
+        ApiResponse::Created(CreatedRoom { room_id, settings, tokens: tokens.collect() })
     }
 
-    /// Asks the shard's owners one at a time, so that concurrent retries normally meet at one coordinator.
-    fn ask_coordinator(&self, round: &mut Round, context: &mut Context, view: &View) -> Result<(), UnavailableReason> {
-        if round.is_older_than(context, TIMEOUT_US) {
-            return Err(UnavailableReason::Timeout);
+    /// Sends the request of `registry_step`.
+    fn ask_registry(&mut self, round: &mut Round, context: &mut Context) {
+        let request = match &self.registry_step {
+            RegistryStep::Registering { room_id, token_addresses } => {
+                RegistryRequest::RegisterRoom { room_id: *room_id, key: build_key(&self.creation, token_addresses) }
+            }
+            _ => RegistryRequest::BeginCreation { key_hash: get_key_hash(&self.creation) },
+        };
+        self.registry_retry_us = None;
+        // The registry's error names the missing servers, so it comes before the operation's own timeout.
+        round.ask_registry(context, request, self.started_us + TIMEOUT_US - STRAGGLER_TIMEOUT_US);
+    }
+
+    fn request_room_id(&mut self, round: &mut Round, context: &mut Context) {
+        self.registry_step = RegistryStep::AwaitingId;
+        self.ask_registry(round, context);
+    }
+
+    fn handle_registry_result(&mut self, round: &mut Round, context: &mut Context, result: RequestResult) -> Decision {
+        let is_transient = match result {
+            Err(RequestError::KeyUncommitted) => true,
+            // The contenders may be this request's rooms. Once one has committed, a failure abandons only the others.
+            Err(RequestError::KeyContested) => {
+                matches!(self.registry_step, RegistryStep::AwaitingId) && iter_orders(round).next().is_some()
+            }
+            _ => false,
+        };
+        if is_transient && context.now_us + NEXT_PLACEMENT_DELAY_US < self.started_us + TIMEOUT_US {
+            self.registry_retry_us = Some(context.now_us + STRAGGLER_TIMEOUT_US);
+            return None;
         }
-        let delay_us = SECOND_COORDINATOR_DELAY_US + COORDINATION_ROUND_TRIP_COUNT * context.round_trip_us;
-        let is_first_overdue = round.calls.len() == 1 && round.is_older_than(context, delay_us);
-        // A coordinator is silent until its own first round trip has succeeded.
-        if is_first_overdue || round.is_settled(context, SILENCE_TIMEOUT_US + context.round_trip_us) {
-            let owners = view.get_owners(Shard::from_idempotency_hash(self.creation.idempotency_hash));
-            if owners.len() < 2 {
-                let may_join = !view.is_settled && !round.is_older_than(context, JOIN_TIMEOUT_US);
-                return if may_join { Ok(()) } else { Err(UnavailableReason::TooFewServers) };
+        match (result, &self.registry_step) {
+            (Err(error), _) => return Some(Err(UnavailableReason::from(error).into())),
+            (Ok(Response::NewRoomId(room_id)), _) => self.registry_step = RegistryStep::HoldingId(room_id),
+            (Ok(Response::Registered), RegistryStep::Registering { room_id, token_addresses }) => {
+                return Some(Ok(self.issue_tokens(context, *room_id, token_addresses)));
             }
-            let untried = owners.iter().filter(|owner| round.calls.iter().all(|call| call.target.id != owner.id));
-            // A node that keeps crashing comes back with a new boot id each time.
-            let has_restarted =
-                |owner: &Member| round.calls.iter().any(|call| call.target.id.node_id == owner.id.node_id);
-            if let Some(owner) = untried.min_by_key(|owner| (has_restarted(owner), context.host.is_suspected(owner.id)))
-            {
-                round.send_request(
-                    context,
-                    *owner,
-                    Request::Coordinate(self.creation.clone(), self.leader_preference, owner.id.boot_id),
-                );
+            (Ok(Response::Bound(Binding { room_id, request_digest, token_addresses })), _) => {
+                // A sweep can have adopted one of this request's own rooms.
+                abandon_rooms(round, context, Some(room_id));
+                return Some(match request_digest == compute_request_digest(&self.creation) {
+                    true => Ok(self.issue_tokens(context, room_id, &token_addresses)),
+                    false => Err(ApiError::IdempotencyConflict),
+                });
             }
+            (Ok(Response::QuotaExceeded), _) => {
+                self.registry_step = RegistryStep::Idle;
+                return Some(Err(ApiError::QuotaExceeded));
+            }
+            (Ok(Response::RoomIdClosed), _) => {
+                abandon_rooms(round, context, None);
+                (self.registry_step, self.first_suggestion_index) = (RegistryStep::Idle, None);
+            }
+            (Ok(response), _) => tracing::error!(?response, "the registry's response does not fit a creation"),
+        }
+        None
+    }
+
+    /// Asks three random nodes in different zones for a placement each.
+    fn request_suggestions(&mut self, round: &mut Round, context: &mut Context, view: &View) {
+        let salt = (self.creation.idempotency_hash >> 64) as u64 ^ round.calls.len() as u64;
+        let advisers = view.get_owners(Shard::from_room_id(RoomId(mix_bits(salt))));
+        self.first_suggestion_index = Some(round.calls.len());
+        for adviser in advisers {
+            round.send_request(context, adviser, Request::SuggestPlacement(get_room_cost(&self.creation.settings)));
+        }
+    }
+
+    /// Moves the suggestions to `placements`, once every adviser has answered or is overdue.
+    fn collect_suggestions(&mut self, round: &Round, context: &Context, view: &View) {
+        let Some(first_index) = self.first_suggestion_index else { return };
+        let calls = || round.calls[first_index..].iter().filter(|call| call.is_suggestion());
+        let has_reply = calls().any(|call| call.reply.is_some());
+        let timeout_us = match calls().filter(|call| matches!(call.reply, Some(Reply::Suggested(_)))).count() {
+            2.. => THIRD_SUGGESTION_TIMEOUT_US,
+            _ if has_reply => STRAGGLER_TIMEOUT_US,
+            _ => NEXT_PLACEMENT_DELAY_US,
+        };
+        if !calls().all(|call| call.is_settled(context, timeout_us)) {
+            return;
+        }
+        let reply_count = calls().filter(|call| call.reply.is_some()).count();
+        if reply_count < calls().count().min(2) {
+            self.refusal = UnavailableReason::Timeout;
+        } else if self.refusal == UnavailableReason::NotAcceptingRooms {
+            self.refusal = UnavailableReason::AtCapacity;
+        }
+        for call in calls() {
+            match &call.reply {
+                Some(Reply::Suggested(placement)) if self.is_premature(context, placement) => {
+                    self.refusal = UnavailableReason::Timeout
+                }
+                Some(Reply::Suggested(placement)) => self.placements.push(Placement::clone(placement)),
+                // A lack of capacity takes the verdict of two advisers.
+                _ if reply_count < 2 || self.refusal == UnavailableReason::NotAcceptingRooms => {}
+                Some(Reply::Refused(
+                    reason @ (UnavailableReason::AtCapacity | UnavailableReason::NotAcceptingRooms),
+                )) => self.refusal = reason.clone(),
+                // A full adviser that knows only its own load. Two servers have no copyset, and so get no load reports.
+                Some(Reply::Refused(UnavailableReason::Timeout)) if view.alive_server_count < 3 => {
+                    self.refusal = UnavailableReason::NotAcceptingRooms
+                }
+                _ => {}
+            }
+        }
+        // A silent adviser may be in a lost zone, whose reserve only the nodes with peers there have released.
+        if self.refusal == UnavailableReason::AtCapacity && reply_count < calls().count() {
+            self.refusal = UnavailableReason::NotAcceptingRooms;
+        }
+        self.placements.sort_by_key(|placement| std::cmp::Reverse(placement.get_rank()));
+        self.first_suggestion_index = None;
+        self.next_suggestion_us = context.now_us + STRAGGLER_TIMEOUT_US;
+    }
+
+    /// Returns whether an adviser that has just started names a running server of which it has not heard yet. The room
+    /// would begin with two copies.
+    fn is_premature(&self, context: &Context, placement: &Placement) -> bool {
+        let lacks_contact = |member: &Member| {
+            let registered = context.outbox.registry.get_member(member.id.node_id.server_id);
+            member.id.boot_id == BootId::UNKNOWN && registered.is_some_and(|info| info.state == MemberState::Running)
+        };
+        context.now_us < self.started_us + ADMISSION_TIMEOUT_US && placement.members.iter().any(lacks_contact)
+    }
+
+    /// Iterates over the orders whose leaders have neither answered nor fallen silent.
+    fn iter_active_orders<'a>(&self, round: &'a Round, context: &'a Context) -> impl Iterator<Item = &'a Call> {
+        let timeout_us = SILENCE_TIMEOUT_US.max(COMMIT_LATENCY_FACTOR * self.usual_commit_latency_us);
+        iter_orders(round).map(|(call, _)| call).filter(move |call| !call.is_settled(context, timeout_us))
+    }
+
+    /// Returns whether no order is likely to commit soon. The delay doubles with each active one after the third.
+    fn needs_placement(&self, round: &Round, context: &Context) -> bool {
+        let delay_us = NEXT_PLACEMENT_DELAY_US + 2 * context.round_trip_us;
+        let delay_us = delay_us.max(COMMIT_LATENCY_FACTOR * self.usual_commit_latency_us);
+        let mut orders = self.iter_active_orders(round, context).enumerate();
+        orders.all(|(index, call)| context.now_us >= call.started_us + (delay_us << index.saturating_sub(2)))
+    }
+
+    /// Returns the error, unless other suggestions may succeed.
+    fn find_final_refusal(&self, context: &Context) -> Option<UnavailableReason> {
+        let age_us = context.now_us - self.started_us;
+        match &self.refusal {
+            UnavailableReason::Timeout => None,
+            UnavailableReason::TooFewServers if age_us < JOIN_TIMEOUT_US => None,
+            UnavailableReason::NotAcceptingRooms if age_us < ADMISSION_TIMEOUT_US + 2 * context.round_trip_us => None,
+            UnavailableReason::NotAcceptingRooms => Some(UnavailableReason::AtCapacity),
+            reason => Some(reason.clone()),
+        }
+    }
+
+    fn send_order(&mut self, round: &mut Round, context: &mut Context, room_id: RoomId) {
+        let is_unanswered =
+            |id: MemberId| iter_orders(round).any(|(call, _)| call.target.id == id && call.reply.is_none());
+        let (leader, members, is_reserve_released) = match self.preferred_leaders.pop() {
+            Some(leader) => (leader, None, false),
+            None => {
+                let Some(Placement { mut members, is_reserve_released, .. }) = self.placements.pop() else { return };
+                // An adviser that still hears a silent leader suggests it again.
+                if is_unanswered(members[0].id) {
+                    members.rotate_left(1);
+                }
+                (members[0], Some(members), is_reserve_released)
+            }
+        };
+        let (creation, leader_preference) = (self.creation.clone(), self.leader_preference);
+        let (namespace, leader_boot_id) = (creation.namespace.clone(), leader.id.boot_id);
+        let order =
+            RoomOrder { room_id, creation, leader_preference, namespace, leader_boot_id, members, is_reserve_released };
+        round.send_request(context, leader, Request::CreateRoom(Box::new(order)));
+        self.registry_step = RegistryStep::Idle;
+    }
+
+    /// Registers the first room that commits. Returns whether there is one.
+    fn register_committed_room(&mut self, round: &mut Round, context: &mut Context) -> bool {
+        let committed = iter_orders(round).find_map(|(call, room_id)| match &call.reply {
+            Some(Reply::Created { token_addresses }) => Some((room_id, token_addresses.clone(), call.started_us)),
+            _ => None,
+        });
+        let Some((room_id, token_addresses, ordered_us)) = committed else { return false };
+        self.commit_latency_us = Some(context.now_us - ordered_us);
+        self.registry_step = RegistryStep::Registering { room_id, token_addresses };
+        self.ask_registry(round, context);
+        true
+    }
+
+    fn advance_placement(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
+        self.collect_suggestions(round, context, view);
+        if self.register_committed_room(round, context) || !self.needs_placement(round, context) {
+            return None;
+        }
+        if matches!(self.registry_step, RegistryStep::Idle) {
+            match iter_orders(round).last().map(|(call, _)| &call.reply) {
+                // Concurrent requests may have filled only this leader, so fresh suggestions decide.
+                Some(Some(Reply::Refused(UnavailableReason::AtCapacity))) => {
+                    self.refusal = UnavailableReason::NotAcceptingRooms
+                }
+                Some(Some(Reply::Refused(reason))) => self.refusal = reason.clone(),
+                // The other nodes of a preferred server or zone are probably silent too.
+                Some(_) => (self.refusal, self.preferred_leaders) = (UnavailableReason::Timeout, Vec::new()),
+                None => {}
+            }
+            // The advisers may have noticed the fault that two placements have met.
+            if iter_orders(round).filter(|(call, _)| call.reply.is_none()).count() >= 2 {
+                self.placements.clear();
+            }
+            self.request_room_id(round, context);
+        }
+        self.preferred_leaders.retain(|leader| !context.host.is_suspected(leader.id));
+        if !self.preferred_leaders.is_empty() || !self.placements.is_empty() {
+            if let RegistryStep::HoldingId(room_id) = self.registry_step {
+                self.send_order(round, context, room_id);
+            }
+            return None;
+        }
+        self.renew_suggestions(round, context, view).err().map(|reason| Err(reason.into()))
+    }
+
+    /// Asks for suggestions, unless it is too early or the latest refusal is final.
+    fn renew_suggestions(
+        &mut self,
+        round: &mut Round,
+        context: &mut Context,
+        view: &View,
+    ) -> Result<(), UnavailableReason> {
+        let is_joining = !view.is_settled && view.known_server_count >= 3;
+        if is_joining || self.first_suggestion_index.is_some() {
+            return Ok(());
+        }
+        // The first suggestions are collected while the registry answers.
+        if !view.is_settled || round.calls.iter().any(Call::is_suggestion) {
+            // Until that answer the key may have a room, which is returned at capacity too.
+            if !matches!(self.registry_step, RegistryStep::HoldingId(_)) {
+                return Ok(());
+            }
+            if self.iter_active_orders(round, context).next().is_none() {
+                self.find_final_refusal(context).map_or(Ok(()), Err)?;
+            }
+        }
+        if view.is_settled && context.now_us >= self.next_suggestion_us {
+            self.request_suggestions(round, context, view);
         }
         Ok(())
     }
 }
 
-/// A lack of capacity is the verdict of two owners. Any other refusal may be the coordinator's own fault, so it takes two.
-fn find_final_refusal(round: &Round) -> Option<UnavailableReason> {
-    let reasons = || {
-        round
-            .iter_replies()
-            .filter_map(|(_, reply)| if let Reply::Refused(reason) = reply { Some(*reason) } else { None })
-    };
-    reasons().find(|reason| *reason == UnavailableReason::AtCapacity).or_else(|| reasons().nth(1))
-}
-
-fn name_failed_servers(view: &View, reason: UnavailableReason) -> UnavailableReason {
-    let overdue_ids = view.list_overdue_servers();
-    if reason != UnavailableReason::UnreachableServer || overdue_ids.is_empty() {
-        return reason;
-    }
-    let server_ids = FirstServerIds::new(&overdue_ids);
-    UnavailableReason::FailedServers { server_count: overdue_ids.len() as u16, server_ids }
-}
-
-impl Operation for CreationRequest {
+impl Operation for RoomCreation {
     fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
-        let binding = round.iter_replies().find_map(|(_, reply)| match reply {
-            Reply::Bound(binding) => Some(binding),
+        if self.registry_retry_us.is_some_and(|retry_us| context.now_us >= retry_us) {
+            self.ask_registry(round, context);
+        }
+        let mut decision =
+            round.take_registry_result().and_then(|result| self.handle_registry_result(round, context, result));
+        if decision.is_none() && context.now_us >= self.started_us + TIMEOUT_US {
+            decision = Some(Err(UnavailableReason::Timeout.into()));
+        } else if decision.is_none() && !matches!(self.registry_step, RegistryStep::Registering { .. }) {
+            decision = self.advance_placement(round, context, view);
+        }
+        let response = decision?.unwrap_or_else(ApiResponse::Error);
+        // A registration without an answer may take effect, and a repeated request would then get that room.
+        let kept_room_id = match self.registry_step {
+            RegistryStep::Registering { room_id, .. } => Some(room_id),
             _ => None,
-        });
-        let answer = binding.map(|binding| self.issue_tokens(context, view, binding));
-        let answer = answer.or_else(|| Some(Err(name_failed_servers(view, find_final_refusal(round)?).into())));
-        let result = answer.or_else(|| Some(Err(self.ask_coordinator(round, context, view).err()?.into())))?;
-        Some(Outcome::Response { request_id: self.request_id, response: result.unwrap_or_else(ApiResponse::Error) })
+        };
+        abandon_rooms(round, context, kept_room_id);
+        Some(Outcome::Created { request_id: self.request_id, response, commit_latency_us: self.commit_latency_us })
     }
 }

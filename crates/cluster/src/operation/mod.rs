@@ -1,40 +1,45 @@
 //! Multi-step exchanges with other nodes. An operation is a state machine that sends a round of requests and is polled
 //! whenever a reply arrives or a tick passes.
 
+mod batch_lookup;
 mod control;
-mod coordination;
 mod creation;
+mod expiry;
+mod loss_search;
+mod operator_command;
 mod query;
 mod result_page;
 mod room_page;
-mod scan;
-mod search;
+mod segment;
+mod servers;
 mod status;
 
 pub(crate) use control::ControlRequest;
-pub(crate) use coordination::Coordination;
-pub(crate) use creation::{CreationRequest, validate_creation};
+pub(crate) use creation::RoomCreation;
+pub(crate) use expiry::ExpiryRequest;
+use framelog_metadata::{RequestError, RequestResult};
 use framelog_protocol::{Member, RoomId};
+pub(crate) use loss_search::{HolderCheck, LossSearch, covers_all_servers};
+pub(crate) use operator_command::OperatorCommand;
 pub(crate) use query::{QueryKind, RoomQuery};
-pub(crate) use result_page::ResultPageBuilder;
-pub(crate) use room_page::RoomPageBuilder;
-pub(crate) use scan::Scan;
+pub(crate) use result_page::ResultPageQuery;
+pub(crate) use room_page::RoomPageQuery;
+pub(crate) use segment::SegmentRead;
+pub(crate) use servers::ServerQuery;
 pub(crate) use status::StatusQuery;
 
-use crate::directory::KeyBinding;
 use crate::lost_rooms::PartialReplay;
 use crate::message::{CallId, Context, Message, Reply, Request};
+use crate::registry::{RegistryCall, Requester};
 use crate::view::View;
-use crate::{ApiResponse, NodeState, UnavailableReason};
+use crate::{ApiResponse, NodeState};
 
 const RETRANSMIT_INTERVAL_US: u64 = 40_000;
 /// How long a round waits for the remaining nodes once it has enough replies to continue.
 const STRAGGLER_TIMEOUT_US: u64 = 60_000;
 /// How long a node may be silent, despite retransmissions, before an operation turns to another.
 const SILENCE_TIMEOUT_US: u64 = 150_000;
-const COORDINATION_TIMEOUT_US: u64 = 3_000_000;
-/// How long a creation waits for a node that has just started to learn of the others.
-const JOIN_TIMEOUT_US: u64 = 1_000_000;
+const SWEEP_RETRY_DELAY_US: u64 = 250_000;
 /// Requests to all nodes are paced so that the replies cannot fill the peer socket.
 const REQUEST_INTERVAL_US: u64 = 200;
 const INITIAL_REQUEST_COUNT: u64 = 32;
@@ -42,29 +47,60 @@ const INITIAL_REQUEST_COUNT: u64 = 32;
 const BACKLOG_PER_CALL_US: u64 = 4000;
 
 pub(crate) enum Outcome {
-    Response { request_id: u64, response: ApiResponse },
-    Coordinated { idempotency_hash: u128, result: Result<KeyBinding, UnavailableReason> },
-    Located { room_id: RoomId, location: Option<crate::RoomLocation>, has_replay: bool, is_archived: bool },
-    Lost { room_id: RoomId, location: crate::RoomLocation, replay: Option<PartialReplay> },
+    Audit(crate::audit::AuditOutcome),
+    /// `missing_room_ids` are registered, and the directory has led to no holder of them.
+    ResponseWithMissingRooms {
+        request_id: u64,
+        response: ApiResponse,
+        missing_room_ids: Vec<RoomId>,
+    },
+    Response {
+        request_id: u64,
+        response: ApiResponse,
+    },
+    Created {
+        request_id: u64,
+        response: ApiResponse,
+        commit_latency_us: Option<u64>,
+    },
+    Located {
+        room_id: RoomId,
+        location: Option<crate::RoomLocation>,
+        is_archived: bool,
+    },
+    Lost {
+        room_id: RoomId,
+        location: crate::RoomLocation,
+        replay: Option<PartialReplay>,
+        abandoned_length: u32,
+    },
 }
 
 pub(crate) trait Operation: Send {
     /// Returns `None` until the operation is finished, which must happen within a bounded time.
     fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome>;
-
-    /// Returns false while a caller should not count on this operation alone.
-    fn has_progressed(&self) -> bool {
-        true
-    }
 }
 
 struct Call {
     target: Member,
     request: Request,
     reply: Option<Reply>,
+    /// The times of the first and the latest transmission.
+    started_us: u64,
     sent_us: u64,
     /// The time of the first transmission or of the last [`Reply::InProgress`].
-    heard_us: u64,
+    contact_time_us: u64,
+}
+
+impl Call {
+    /// Returns whether the target has answered, or has been silent for a round trip and, unless it is suspected, for
+    /// `timeout_us` more.
+    fn is_settled(&self, context: &Context, timeout_us: u64) -> bool {
+        let silence_start_us = self.contact_time_us + context.round_trip_us;
+        self.reply.is_some()
+            || context.now_us >= silence_start_us + timeout_us
+            || context.now_us >= silence_start_us && context.host.is_suspected(self.target.id)
+    }
 }
 
 /// The requests of an operation's current step, retransmitted until they are answered.
@@ -74,11 +110,56 @@ pub(crate) struct Round {
     first_call_index: u32,
     calls: Vec<Call>,
     started_us: u64,
+    /// The id of the latest call to the registry, and its result until that is taken.
+    registry_call: (u64, Option<RequestResult>),
+    /// The latest request to the registry with its deadline, and when it is repeated.
+    registry_request: Option<(framelog_metadata::Request, u64)>,
+    registry_retry_us: Option<u64>,
+    /// It applies to each request to the registry.
+    namespace: Option<framelog_metadata::Namespace>,
 }
 
 impl Round {
-    pub fn new(operation_id: u64, now_us: u64) -> Self {
-        Self { operation_id, first_call_index: 0, calls: Vec::new(), started_us: now_us }
+    pub fn new(operation_id: u64, now_us: u64, namespace: Option<framelog_metadata::Namespace>) -> Self {
+        Self {
+            operation_id,
+            first_call_index: 0,
+            calls: Vec::new(),
+            started_us: now_us,
+            registry_call: (0, None),
+            registry_request: None,
+            registry_retry_us: None,
+            namespace,
+        }
+    }
+
+    /// Abandons any earlier call to the registry. The operation is polled when the result comes.
+    fn ask_registry(&mut self, context: &mut Context, request: framelog_metadata::Request, deadline_us: u64) {
+        (self.registry_request, self.registry_retry_us) = (Some((request.clone(), deadline_us)), None);
+        let request = request.wrap_in_namespace(self.namespace);
+        self.call_registry(context, RegistryCall::Request { request, deadline_us: Some(deadline_us) });
+    }
+
+    fn call_registry(&mut self, context: &mut Context, call: RegistryCall) {
+        self.registry_call = (context.submit_registry_call(Requester::Operation(self.operation_id), call), None);
+    }
+
+    /// Most sweeps are short, so a request that one refuses is repeated until its deadline.
+    pub fn handle_registry_result(&mut self, now_us: u64, call_id: u64, result: RequestResult) {
+        let retry_us = now_us + SWEEP_RETRY_DELAY_US;
+        let has_time = self
+            .registry_request
+            .as_ref()
+            .is_some_and(|(_, deadline_us)| retry_us + SWEEP_RETRY_DELAY_US < *deadline_us);
+        match result {
+            _ if self.registry_call.0 != call_id => {}
+            Err(RequestError::Sweeping { .. }) if has_time => self.registry_retry_us = Some(retry_us),
+            _ => self.registry_call.1 = Some(result),
+        }
+    }
+
+    fn take_registry_result(&mut self) -> Option<RequestResult> {
+        self.registry_call.1.take()
     }
 
     /// Abandons the current calls.
@@ -97,7 +178,14 @@ impl Round {
     }
 
     fn send_request(&mut self, context: &mut Context, target: Member, request: Request) {
-        self.calls.push(Call { target, request, reply: None, sent_us: 0, heard_us: context.now_us });
+        self.calls.push(Call {
+            target,
+            request,
+            reply: None,
+            started_us: context.now_us,
+            sent_us: 0,
+            contact_time_us: context.now_us,
+        });
         self.transmit_call(context, self.calls.len() - 1);
     }
 
@@ -121,19 +209,21 @@ impl Round {
         (self.iter_awaited_calls(view).count() as u64).saturating_sub(INITIAL_REQUEST_COUNT) * BACKLOG_PER_CALL_US
     }
 
-    /// A vote of many nodes is evaluated at each tick and at its last reply, because each evaluation reads all replies.
-    pub fn needs_poll_after_reply(&self) -> bool {
-        self.calls.get(INITIAL_REQUEST_COUNT as usize).is_none_or(|call| !call.request.is_vote()) || self.is_complete()
-    }
-
     pub fn retransmit_requests(&mut self, context: &mut Context, view: &View) {
+        if self.registry_retry_us.is_some_and(|retry_us| context.now_us >= retry_us)
+            && let Some((request, deadline_us)) = self.registry_request.take()
+        {
+            self.ask_registry(context, request, deadline_us);
+        }
         let backlog_us = self.get_backlog_us(view);
         for index in 0..self.calls.len() {
             let call = &self.calls[index];
             // The interval grows with the age of the round, so that an overloaded node is not flooded.
-            let interval_us = RETRANSMIT_INTERVAL_US.max(call.sent_us.saturating_sub(call.heard_us) / 2) + backlog_us;
+            let interval_us =
+                RETRANSMIT_INTERVAL_US.max(call.sent_us.saturating_sub(call.contact_time_us) / 2) + backlog_us;
             if call.reply.is_none() && context.now_us >= call.sent_us + interval_us {
-                let is_overdue = context.now_us >= call.heard_us + context.round_trip_us + RETRANSMIT_INTERVAL_US;
+                let is_overdue =
+                    context.now_us >= call.contact_time_us + context.round_trip_us + RETRANSMIT_INTERVAL_US;
                 context.relay_request(view, &call.target, &self.build_message(index), is_overdue && backlog_us == 0);
                 self.transmit_call(context, index);
             }
@@ -143,9 +233,7 @@ impl Round {
     pub fn handle_reply(&mut self, now_us: u64, sender: &Member, call_index: u32, reply: Reply) {
         let index = call_index.checked_sub(self.first_call_index);
         match (index.and_then(|index| self.calls.get_mut(index as usize)), reply) {
-            // A later run of the target has forgotten the promises and values that the caller counts on.
-            (Some(call), _) if call.request.is_vote() && call.target.id != sender.id => {}
-            (Some(call), Reply::InProgress) => call.heard_us = now_us,
+            (Some(call), Reply::InProgress) => call.contact_time_us = now_us,
             // A later run of the target is no voter of the rooms that name the target.
             (Some(call), reply @ Reply::Room { .. }) if call.reply.is_none() => {
                 (call.target, call.reply) = (*sender, Some(reply));
@@ -171,17 +259,7 @@ impl Round {
         })
     }
 
-    fn is_older_than(&self, context: &Context, duration_us: u64) -> bool {
-        context.now_us >= self.started_us + duration_us
-    }
-
-    /// Returns whether every target has answered, or has been silent for a round trip and, unless it is suspected, for
-    /// `timeout_us` more.
     fn is_settled(&self, context: &Context, timeout_us: u64) -> bool {
-        self.calls.iter().all(|call| {
-            call.reply.is_some()
-                || context.now_us >= call.heard_us + context.round_trip_us + timeout_us
-                || context.now_us >= call.heard_us + context.round_trip_us && context.host.is_suspected(call.target.id)
-        })
+        self.calls.iter().all(|call| call.is_settled(context, timeout_us))
     }
 }

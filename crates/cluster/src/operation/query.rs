@@ -1,21 +1,20 @@
-//! Requests about an existing room: ask the directory for its holders, then ask the holders.
+//! Requests about a room: ask the directory for its holders, then the holders, and the registry if those cannot answer.
 
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use framelog_protocol::{Control, Grant, Member, MemberId, RoomId};
+use framelog_metadata::{Request as RegistryRequest, RequestResult, Response, RoomStatus, ServerList};
+use framelog_protocol::{Control, ControlError, Grant, Member, MemberId, RoomId};
 
-use super::{ControlRequest, Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US};
+use super::{ControlRequest, Operation, Outcome, Round, SILENCE_TIMEOUT_US, STRAGGLER_TIMEOUT_US, SegmentRead};
 use crate::host::{list_client_addresses, list_token_addresses};
 use crate::lost_rooms::PartialReplay;
 use crate::message::{Context, REPLAY_PIECE_BYTES, Reply, Request};
 use crate::view::{Shard, View};
-use crate::{ApiError, ApiResponse, NodeState, RoomInfo, RoomLocation, SeatStatus, UnavailableReason};
+use crate::{ApiError, ApiResponse, NodeState, RoomInfo, RoomLocation, SeatStatus, SegmentStatus, UnavailableReason};
 
 const TIMEOUT_US: u64 = 3_000_000;
 const RETRY_DELAY_US: u64 = 20_000;
-/// How long a room must be unknown before it is reported as missing. Its publication may be in flight.
-const NOT_FOUND_DELAY_US: u64 = 100_000;
 const READ_TIMEOUT_US: u64 = 1_000_000;
 const REPLAY_CHUNK_BYTES: u64 = 32 * REPLAY_PIECE_BYTES as u64;
 
@@ -33,6 +32,7 @@ pub(crate) enum QueryKind {
     PartialReplay {
         offset: u64,
     },
+    Segment(SegmentRead),
     /// On behalf of a client. The outcome is [`Outcome::Located`].
     Locate,
 }
@@ -43,7 +43,8 @@ enum Step {
     },
     FindHolders,
     Control,
-    /// `is_exhaustive`: the directory's answer was complete and all of the holders in it were asked.
+    ReadSegment,
+    /// `is_exhaustive`: two settled owners answered, and all of the holders in it were asked.
     Describe {
         is_exhaustive: bool,
     },
@@ -61,8 +62,12 @@ pub(crate) struct RoomQuery {
     step: Step,
     /// Holders from which reading the replay failed.
     failed_holders: Vec<MemberId>,
-    /// Whether an owner has reported unconfirmed nodes in the latest round.
-    has_unconfirmed_nodes: bool,
+    has_asked_registry: bool,
+    registry_result: Option<RequestResult>,
+    /// Whether any holder has described the room.
+    has_description: bool,
+    /// The voters of the latest description, if that had no current leader.
+    paused_replicas: Vec<Member>,
     /// Whether two owners have answered in the latest round, and every holder that they list is running.
     are_holders_running: bool,
     /// What a [`QueryKind::Control`] asks of each leader, from the first current description on.
@@ -79,7 +84,10 @@ impl RoomQuery {
             started_us: now_us,
             step,
             failed_holders: Vec::new(),
-            has_unconfirmed_nodes: false,
+            has_asked_registry: false,
+            registry_result: None,
+            has_description: false,
+            paused_replicas: Vec::new(),
             are_holders_running: false,
             control: None,
         }
@@ -87,9 +95,7 @@ impl RoomQuery {
 
     fn respond(&self, result: Result<ApiResponse, ApiError>) -> Option<Outcome> {
         Some(match self.kind {
-            QueryKind::Locate => {
-                Outcome::Located { room_id: self.room_id, location: None, has_replay: false, is_archived: false }
-            }
+            QueryKind::Locate => Outcome::Located { room_id: self.room_id, location: None, is_archived: false },
             _ => Outcome::Response { request_id: self.request_id, response: result.unwrap_or_else(ApiResponse::Error) },
         })
     }
@@ -103,12 +109,12 @@ impl RoomQuery {
 
     fn poll_holders(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
         let mut node_ids = BTreeSet::new();
-        let (mut complete_reply_count, mut is_view_outdated) = (0, false);
+        let (mut settled_reply_count, mut is_view_outdated) = (0, false);
         for (_, reply) in round.iter_replies() {
-            if let Reply::Holders { node_ids: listed, is_complete, view_fingerprint, alive_node_count, .. } = reply {
+            if let Reply::Holders { node_ids: listed, is_settled, view_fingerprint, alive_node_count } = reply {
                 node_ids.extend(listed.iter().copied());
                 // An owner that has not heard of a new node may have been displaced by it.
-                complete_reply_count += usize::from(*is_complete && *view_fingerprint == view.fingerprint);
+                settled_reply_count += usize::from(*is_settled && *view_fingerprint == view.fingerprint);
                 is_view_outdated |= *alive_node_count as usize > view.get_entries().len();
             }
         }
@@ -124,21 +130,51 @@ impl RoomQuery {
         let entries = node_ids.iter().filter_map(|&node_id| view.get_entry(node_id));
         let holders: Vec<Member> = entries.filter(|e| e.state != NodeState::Down).map(|entry| *entry.member).collect();
         self.are_holders_running = reply_count >= 2 && !is_view_outdated && holders.len() == node_ids.len();
-        let is_exhaustive = complete_reply_count >= 2 && self.are_holders_running;
-        self.has_unconfirmed_nodes =
-            round.iter_replies().any(|(_, reply)| matches!(reply, Reply::Holders { has_unconfirmed_nodes: true, .. }));
-        // No round of confirmations ends during a mass failure, so a complete answer is not worth waiting for.
-        if node_ids.is_empty()
-            && reply_count >= 2
-            && context.now_us >= self.started_us + NOT_FOUND_DELAY_US
-            && !view.list_overdue_servers().is_empty()
-        {
-            return self.respond(Err(UnavailableReason::UnreachableServer.into()));
-        }
+        let is_exhaustive = settled_reply_count >= 2 && self.are_holders_running;
         self.step = Step::Describe { is_exhaustive };
         let request = Request::DescribeRoom { room_id: self.room_id, should_end: self.kind == QueryKind::End };
         round.broadcast_request(context, &holders, request);
-        None
+        holders.is_empty().then(|| self.consult_registry(round, context)).flatten()
+    }
+
+    /// Asks once. A client's search never involves the registry.
+    fn ask_registry(&mut self, round: &mut Round, context: &mut Context) {
+        if self.kind != QueryKind::Locate && !std::mem::replace(&mut self.has_asked_registry, true) {
+            // The registry's error names the missing servers, so it comes before the operation's own timeout.
+            let deadline_us = self.started_us + TIMEOUT_US - STRAGGLER_TIMEOUT_US;
+            round.ask_registry(context, RegistryRequest::GetRoom { room_id: self.room_id }, deadline_us);
+        }
+    }
+
+    /// Continues a round in which no holder has described the room.
+    fn consult_registry(&mut self, round: &mut Round, context: &mut Context) -> Option<Outcome> {
+        self.ask_registry(round, context);
+        if self.registry_result != Some(Ok(Response::Room(RoomStatus::Lost))) || self.has_description {
+            return round.is_settled(context, READ_TIMEOUT_US).then(|| self.retry_later(round, context)).flatten();
+        }
+        // A holder may still answer with a partial replay, or with a room that has recovered.
+        if !round.is_settled(context, SILENCE_TIMEOUT_US) {
+            return None;
+        }
+        match self.kind {
+            QueryKind::PartialReplay { .. } if self.are_holders_running && round.is_complete() => {
+                self.respond(Err(ApiError::RoomNotFound))
+            }
+            QueryKind::PartialReplay { .. } => self.retry_later(round, context),
+            _ => self.respond(Err(ApiError::RoomLost { room_id: self.room_id })),
+        }
+    }
+
+    fn get_timeout_reason(&self, view: &View) -> UnavailableReason {
+        let node_ids = self.paused_replicas.iter().map(|replica| replica.id.node_id);
+        let down_ids = node_ids.filter(|id| view.get_entry(*id).is_none_or(|entry| entry.state == NodeState::Down));
+        let missing_servers = ServerList::from_iter(down_ids.map(|node_id| node_id.server_id));
+        match &self.registry_result {
+            _ if missing_servers.server_count > 0 => UnavailableReason::PausedRoom { missing_servers },
+            Some(Ok(_)) if !self.has_description => UnavailableReason::UnreachableServer,
+            Some(Err(error)) if !self.has_description => error.clone().into(),
+            _ => UnavailableReason::Timeout,
+        }
     }
 
     fn poll_descriptions(&mut self, round: &mut Round, context: &mut Context, is_exhaustive: bool) -> Option<Outcome> {
@@ -167,16 +203,11 @@ impl RoomQuery {
             (info.has_ended(), replay_size.is_some(), *is_current, info.frame_count, info.replicas.len())
         });
         let Some((holder, info, replay_size, is_current)) = best else {
-            // A listed holder that does not know the room has lost it, and the other replicas may not have published it.
-            let is_late_enough = context.now_us >= self.started_us + NOT_FOUND_DELAY_US;
-            if is_exhaustive && round.calls.is_empty() && is_late_enough {
-                return self.respond(Err(match self.has_unconfirmed_nodes {
-                    true => UnavailableReason::UnreachableServer.into(),
-                    false => ApiError::RoomNotFound,
-                }));
-            }
-            return round.is_settled(context, READ_TIMEOUT_US).then(|| self.retry_later(round, context)).flatten();
+            let is_answered = round.is_settled(context, STRAGGLER_TIMEOUT_US);
+            return is_answered.then(|| self.consult_registry(round, context)).flatten();
         };
+        self.has_description = true;
+        self.paused_replicas = if is_current || info.has_ended() { Vec::new() } else { info.replicas.clone() };
         // A follower may lag and a leader may have been deposed, so only a current leader whom a majority of its
         // voters name shows that the room has not ended. Finding the replicas needs no such proof.
         if !info.has_ended() {
@@ -187,11 +218,25 @@ impl RoomQuery {
             if !round.is_settled(context, if is_current { STRAGGLER_TIMEOUT_US } else { SILENCE_TIMEOUT_US }) {
                 return None;
             }
-            if !is_current && !matches!(self.kind, QueryKind::Locate | QueryKind::SpectatorToken { .. }) {
+            if !is_current
+                && !matches!(self.kind, QueryKind::Locate | QueryKind::SpectatorToken { .. } | QueryKind::Segment(_))
+            {
+                // The replicas may be leftovers of a room that has expired.
+                if info.leader.is_none() {
+                    self.ask_registry(round, context);
+                }
                 return self.retry_later(round, context);
             }
         }
         let info = info.clone();
+        if matches!(self.kind, QueryKind::Segment(_)) && !info.has_ended() {
+            let descriptions = get_descriptions().map(|(holder, other, ..)| (holder, other.frame_count)).collect();
+            if let QueryKind::Segment(read) = &mut self.kind {
+                read.start_attempt(round, context, &info, descriptions);
+            }
+            self.step = Step::ReadSegment;
+            return None;
+        }
         let client_addresses = list_client_addresses(&info.replicas, info.leader);
         match (&self.kind, replay_size) {
             (QueryKind::Control(request), _) => match self
@@ -205,8 +250,13 @@ impl RoomQuery {
                 {
                     self.respond(Ok(ApiResponse::Room(info)))
                 }
+                Ok(Some(Control::Decide(verdict))) if info.get_verdict().is_some() => {
+                    let is_repetition = info.get_verdict().is_some_and(|logged| logged.outcome == verdict.outcome);
+                    let response = is_repetition.then_some(ApiResponse::Room(info));
+                    self.respond(response.ok_or(ControlError::VerdictConflict.into()))
+                }
                 Ok(_) if info.has_ended() && info.replicas.is_empty() => {
-                    self.respond(Err(framelog_protocol::ControlError::RoomEnded.into()))
+                    self.respond(Err(ControlError::RoomEnded.into()))
                 }
                 Ok(None) => self.respond(Ok(request.build_response(None, 0, info, context.host))),
                 Ok(Some(control)) => {
@@ -224,12 +274,7 @@ impl RoomQuery {
                 };
                 let is_archived = replay_size.is_some()
                     && get_descriptions().all(|(_, other, ..)| !other.has_ended() || other.replicas.is_empty());
-                Some(Outcome::Located {
-                    room_id: self.room_id,
-                    location: Some(location),
-                    has_replay: replay_size.is_some(),
-                    is_archived,
-                })
+                Some(Outcome::Located { room_id: self.room_id, location: Some(location), is_archived })
             }
             (QueryKind::SpectatorToken { .. }, _) if info.has_ended() => self.respond(Err(ApiError::InvalidRequest {
                 field: "room_id",
@@ -241,6 +286,7 @@ impl RoomQuery {
                 let token = context.host.issue_token(self.room_id, grant, &info.settings, &addresses);
                 self.respond(Ok(ApiResponse::SpectatorToken(token)))
             }
+            (QueryKind::Segment(_), _) => self.respond(Ok(ApiResponse::Segment(SegmentStatus::Archived))),
             (QueryKind::PartialReplay { .. }, _) => self.respond(Err(ApiError::RoomNotLost)),
             (QueryKind::Replay { .. }, _) if !info.has_ended() => self.respond(Err(ApiError::RoomNotEnded)),
             (QueryKind::Replay { .. }, None) => {
@@ -274,21 +320,29 @@ impl RoomQuery {
     fn report_loss(&mut self, round: &mut Round, context: &mut Context) -> Option<Outcome> {
         let iter_losses = || {
             round.iter_replies().filter_map(|(holder, reply)| match reply {
-                Reply::Lost { verdict, replay } => Some((*holder, *verdict, *replay)),
+                Reply::Lost { verdict, replay, abandoned_length } => {
+                    Some((*holder, *verdict, *replay, *abandoned_length))
+                }
                 _ => None,
             })
         };
-        let replays = iter_losses().filter_map(|(holder, _, replay)| Some((holder, replay?)));
+        let replays = iter_losses().filter_map(|(holder, _, replay, _)| Some((holder, replay?)));
         let longest = replays.max_by_key(|(holder, replay)| {
             (replay.length, replay.byte_count.is_some() && !self.failed_holders.contains(&holder.id), replay.record_id)
         });
         match (&self.kind, longest) {
             (QueryKind::Locate, _) => {
                 let recoverable =
-                    iter_losses().filter(|(_, verdict, _)| verdict.is_some_and(|found| found.needs_client));
+                    iter_losses().filter(|(_, verdict, ..)| verdict.is_some_and(|found| found.needs_client));
                 let addresses = Vec::from_iter(recoverable.map(|(holder, ..)| holder.client_address));
                 let location = if addresses.is_empty() { RoomLocation::Lost } else { RoomLocation::Nodes(addresses) };
-                Some(Outcome::Lost { room_id: self.room_id, location, replay: longest.map(|(_, replay)| replay) })
+                let abandoned_length = iter_losses().map(|(.., length)| length).max().unwrap_or(0);
+                Some(Outcome::Lost {
+                    room_id: self.room_id,
+                    location,
+                    replay: longest.map(|(_, replay)| replay),
+                    abandoned_length,
+                })
             }
             (QueryKind::PartialReplay { .. }, Some((_, replay))) if replay.has_expired() => {
                 self.respond(Err(ApiError::RoomNotFound))
@@ -297,6 +351,11 @@ impl RoomQuery {
                 &QueryKind::PartialReplay { offset },
                 Some((holder, PartialReplay { record_id, byte_count: Some(total_bytes), .. })),
             ) => self.read_chunk(round, context, holder, record_id, offset..total_bytes),
+            (QueryKind::PartialReplay { .. }, None)
+                if iter_losses().any(|(.., abandoned_length)| abandoned_length > 0) =>
+            {
+                self.respond(Err(ApiError::RoomNotFound))
+            }
             (QueryKind::PartialReplay { .. }, _) => self.retry_later(round, context),
             _ => self.respond(Err(ApiError::RoomLost { room_id: self.room_id })),
         }
@@ -310,6 +369,14 @@ impl RoomQuery {
             }
             (Some(Reply::Controlled(Err(error))), _) => self.respond(Err(error.into())),
             _ => round.is_settled(context, SILENCE_TIMEOUT_US).then(|| self.retry_later(round, context)).flatten(),
+        }
+    }
+
+    fn poll_segment(&mut self, round: &mut Round, context: &mut Context) -> Option<Outcome> {
+        let QueryKind::Segment(read) = &mut self.kind else { return None };
+        match read.poll_attempt(round, context).break_value()? {
+            Some(status) => self.respond(Ok(ApiResponse::Segment(status))),
+            None => self.retry_later(round, context),
         }
     }
 
@@ -379,8 +446,19 @@ fn locate_ended_room(round: &Round, context: &Context, is_exhaustive: bool) -> O
 
 impl Operation for RoomQuery {
     fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
+        self.registry_result = round.take_registry_result().or(self.registry_result.take());
+        let is_absent =
+            matches!(self.registry_result, Some(Ok(Response::Room(RoomStatus::Unregistered | RoomStatus::Closed))));
         match self.step {
-            _ if context.now_us >= self.started_us + TIMEOUT_US => self.respond(Err(UnavailableReason::Timeout.into())),
+            _ if is_absent => self.respond(Err(ApiError::RoomNotFound)),
+            _ if context.now_us >= self.started_us + TIMEOUT_US => match self.get_timeout_reason(view) {
+                reason @ UnavailableReason::UnreachableServer => Some(Outcome::ResponseWithMissingRooms {
+                    request_id: self.request_id,
+                    response: ApiResponse::Error(reason.into()),
+                    missing_room_ids: vec![self.room_id],
+                }),
+                reason => self.respond(Err(reason.into())),
+            },
             Step::Wait { until_us } => {
                 if context.now_us >= until_us {
                     let owners = view.get_recent_owners(Shard::from_room_id(self.room_id));
@@ -390,6 +468,7 @@ impl Operation for RoomQuery {
                 None
             }
             Step::Control => self.poll_control(round, context),
+            Step::ReadSegment => self.poll_segment(round, context),
             Step::FindHolders => self.poll_holders(round, context, view),
             Step::Describe { is_exhaustive } => self.poll_descriptions(round, context, is_exhaustive),
             Step::ReadReplay { chunk_bytes, total_bytes } => self.poll_pieces(round, context, chunk_bytes, total_bytes),

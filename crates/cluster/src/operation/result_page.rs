@@ -1,166 +1,146 @@
-//! A page of the result feed: the nodes' result logs, merged by expiry. The copies of a result expire at about the same
-//! time, so they mostly fall into one page, which returns one of them. No guarantee depends on that order.
+//! A page of the result feed. The registry has the order, and the holders have the results. A result that no holder
+//! supplies is *deferred*: the cursor names it, and later pages try again until it is found, lost or expired.
 
-use std::collections::{BTreeMap, BTreeSet};
-
+use framelog_metadata::{FeedPage, MAX_ROOM_BATCH_COUNT, Request, Response, RoomStatus};
 use framelog_protocol::RoomId;
 
-use super::scan::{KeyedEntries, PageBuilder};
-use crate::feed_cursor::{CursorFields, PageEvidence, ReadRange, RetentionReport, RunId, UnreadAge};
-use crate::message::{Batch, Request};
-use crate::result_log::ResultEntry;
+use super::batch_lookup::{BatchLookup, FoundRoom, LookupGoal};
+use super::room_page::PageDeadlines;
+use super::{Operation, Outcome, Round};
+use crate::feed_cursor::MAX_DEFERRED_COUNT;
+use crate::message::Context;
 use crate::view::View;
-use crate::{ApiResponse, FeedCursor, ResultPage, RoomInfo};
+use crate::{ApiResponse, FeedCursor, ResultPage};
 
-/// A cursor keeps as many past runs as there are running nodes, and at least this many. Without a run's position, the
-/// results that originate there are returned again when they are copied or their holder restarts.
-const MIN_PAST_RUN_COUNT: usize = 64;
-/// The runs whose ranges one request carries.
-const MAX_REQUESTED_RANGE_COUNT: usize = 16;
-
-struct SourceState {
-    /// The entries that the page has consumed.
-    consumed: ReadRange,
-    /// The entries that were received, followed by the cursor's ranges for the origins that the node has sent.
-    request_ranges: Vec<(RunId, ReadRange)>,
-    has_answered: bool,
-    report: Option<RetentionReport>,
+enum Step {
+    Lookup,
+    ReadFeed,
+    /// Asks whether the first of `missing_room_ids` are still in the registry.
+    CheckMissing,
 }
 
-pub(crate) enum PageEntry {
-    Result(ResultEntry),
-    /// The entries that expired before the cursor got to them, and the range that it has after them.
-    Expired {
-        range: ReadRange,
-        /// If some are originals, the least time since these expired.
-        gap_age_ms: Option<u64>,
-    },
-}
-
-pub(crate) struct ResultPageBuilder {
-    cursor: Option<FeedCursor>,
-    /// The content of `cursor`.
-    cursor_ranges: BTreeMap<RunId, ReadRange>,
+pub(crate) struct ResultPageQuery {
+    request_id: u64,
+    deadlines: PageDeadlines,
     limit: usize,
-    sources: BTreeMap<RunId, SourceState>,
-    rooms: Vec<RoomInfo>,
-    room_ids: BTreeSet<RoomId>,
-    has_passed_expired_entries: bool,
-    min_gap_age_ms: Option<u64>,
-    /// The cursor is from `c8de75d`, so it has no age, and all runs that could report a gap may have ended since.
-    has_undetectable_gap: bool,
+    step: Step,
+    lookup: BatchLookup,
+    page: ResultPage,
+    /// The deferred results of the request's cursor, and how many of them this page does not try.
+    deferred_count: usize,
+    untried_count: usize,
+    missing_room_ids: Vec<RoomId>,
+    is_first_page: bool,
+    has_read_feed: bool,
 }
 
-impl ResultPageBuilder {
-    pub fn new(cursor: Option<FeedCursor>, limit: usize, view: &View) -> Self {
-        let cursor_ranges = BTreeMap::from_iter(cursor.iter().flat_map(|cursor| cursor.0.positions.iter_ranges()));
-        // A result is an original in the logs of at least two failure domains.
-        let new_runs = view.iter_alive().filter(|member| !cursor_ranges.contains_key(&member.id.into()));
-        let alive_run_ids = BTreeSet::from_iter(view.iter_alive().map(|member| RunId::from(member.id)));
-        let has_undetectable_gap = cursor.as_ref().is_some_and(|cursor| cursor.0.unread_age.is_none())
-            && cursor_ranges.keys().any(|run_id| !alive_run_ids.contains(run_id))
-            && !view.is_one_failure_domain(&Vec::from_iter(new_runs));
+impl ResultPageQuery {
+    pub fn new(now_us: u64, request_id: u64, cursor: Option<FeedCursor>, limit: usize) -> Self {
+        let (is_first_page, mut cursor) = (cursor.is_none(), cursor.unwrap_or_default());
+        let (deadlines, deferred_count) = (PageDeadlines::new(now_us), cursor.deferred_room_ids.len());
+        let mut lookup = BatchLookup::new(LookupGoal::Result, deadlines.lookup_us);
+        lookup.add_rooms(cursor.deferred_room_ids.drain(..deferred_count.min(MAX_ROOM_BATCH_COUNT)));
+        let (has_gap, untried_count) = (std::mem::take(&mut cursor.has_gap), cursor.deferred_room_ids.len());
+        let (rooms, lost_room_ids) = (Vec::new(), Vec::new());
         Self {
-            cursor_ranges,
-            has_undetectable_gap,
-            cursor,
+            request_id,
+            deadlines,
             limit,
-            sources: BTreeMap::new(),
-            rooms: Vec::new(),
-            room_ids: BTreeSet::new(),
-            has_passed_expired_entries: false,
-            min_gap_age_ms: None,
+            step: Step::Lookup,
+            lookup,
+            page: ResultPage { rooms, lost_room_ids, cursor, has_more: true, is_complete: false, has_gap },
+            deferred_count,
+            untried_count,
+            missing_room_ids: Vec::new(),
+            is_first_page,
+            has_read_feed: false,
         }
+    }
+
+    fn add_results(&mut self, rooms: Vec<FoundRoom>) {
+        for FoundRoom { room_id, result, .. } in rooms {
+            match result {
+                Some(result) if self.page.rooms.len() < self.limit => self.page.rooms.push(result),
+                Some(_) => self.page.cursor.deferred_room_ids.push_front(room_id),
+                None => self.missing_room_ids.push(room_id),
+            }
+        }
+    }
+
+    fn add_feed_page(&mut self, feed: FeedPage) {
+        let page = &mut self.page;
+        page.lost_room_ids.extend(feed.lost_rooms);
+        // Results go on expiring while the first page is filled, which is no gap yet.
+        page.has_gap |= feed.has_gap && !self.is_first_page || !page.lost_room_ids.is_empty();
+        (page.cursor.position, page.has_more, page.is_complete) = (Some(feed.cursor), feed.has_more, feed.is_complete);
+        self.lookup.add_rooms(feed.ended_rooms);
+        self.has_read_feed = true;
+    }
+
+    fn count_free_deferrals(&self) -> usize {
+        MAX_DEFERRED_COUNT.saturating_sub(self.page.cursor.deferred_room_ids.len() + self.missing_room_ids.len())
+    }
+
+    fn start_next_step(&mut self, round: &mut Round, context: &mut Context) -> Option<Outcome> {
+        let page = &self.page;
+        let limit = (self.limit - page.rooms.len() - page.lost_room_ids.len()).min(self.count_free_deferrals());
+        let has_time = !self.has_read_feed || context.now_us < self.deadlines.fill_us;
+        let request;
+        (self.step, request) = if page.has_more && limit > 0 && has_time {
+            (Step::ReadFeed, Request::ReadFeed { cursor: page.cursor.position, limit })
+        } else if !self.missing_room_ids.is_empty() {
+            let room_ids = self.missing_room_ids.iter().copied().take(MAX_ROOM_BATCH_COUNT).collect();
+            (Step::CheckMissing, Request::GetRooms { room_ids })
+        } else {
+            return Some(self.finish_page(&[]));
+        };
+        round.ask_registry(context, request, self.deadlines.registry_us);
+        None
+    }
+
+    /// `statuses` are those of the first missing rooms.
+    fn finish_page(&mut self, statuses: &[(RoomStatus, u32)]) -> Outcome {
+        let mut suspect_room_ids = Vec::new();
+        for (room_id, (status, _)) in self.missing_room_ids.drain(..statuses.len()).zip(statuses) {
+            match status {
+                RoomStatus::Closed => self.page.has_gap |= !self.is_first_page,
+                // Its loss has a row of its own in the feed.
+                RoomStatus::Lost => self.page.has_more = true,
+                _ => suspect_room_ids.push(room_id),
+            }
+        }
+        let deferred_room_ids = &mut self.page.cursor.deferred_room_ids;
+        deferred_room_ids.extend(self.missing_room_ids.drain(..).chain(suspect_room_ids.iter().copied()));
+        let deferred_count = deferred_room_ids.len();
+        // The reader repeats a request at once only if that can make progress.
+        self.page.has_more &= deferred_count < MAX_DEFERRED_COUNT;
+        self.page.has_more |= self.untried_count > 0 && deferred_count < self.deferred_count;
+        self.page.is_complete &= !self.page.has_more && deferred_count == 0;
+        let page = ResultPage { rooms: std::mem::take(&mut self.page.rooms), ..self.page.clone() };
+        let (request_id, response) = (self.request_id, ApiResponse::Results(page));
+        Outcome::ResponseWithMissingRooms { request_id, response, missing_room_ids: suspect_room_ids }
     }
 }
 
-impl PageBuilder for ResultPageBuilder {
-    type Entry = PageEntry;
-
-    fn build_request(&mut self, run_id: RunId) -> Request {
-        let source = self.sources.entry(run_id).or_insert_with(|| {
-            let consumed = self.cursor_ranges.get(&run_id).copied().unwrap_or_default();
-            SourceState { consumed, request_ranges: vec![(run_id, consumed)], has_answered: false, report: None }
-        });
-        Request::ReadResults(Box::new(source.request_ranges.iter().copied().collect()))
-    }
-
-    fn accept_batch(&mut self, run_id: RunId, sent_us: u64, batch: Batch) -> Option<KeyedEntries<Self::Entry>> {
-        let Batch::Results(batch) = batch else { return None };
-        let SourceState { request_ranges, has_answered, report, .. } = self.sources.get_mut(&run_id)?;
-        (*has_answered, *report) = (true, batch.report);
-        let (mut entries, received) = (Vec::new(), &mut request_ranges[0].1);
-        if received.sequence != batch.previous_sequence {
-            received.sequence = batch.previous_sequence;
-            if batch.has_gap {
-                received.missed_sequence = batch.previous_sequence;
-            }
-            let gap_age_ms = batch.has_gap.then_some(batch.gap_age_ms);
-            entries.push((0, PageEntry::Expired { range: *received, gap_age_ms }));
-        }
-        for mut entry in batch.entries {
-            request_ranges[0].1.sequence = entry.sequence;
-            if let Some(origin) = entry.origin
-                && let Some(&range) = self.cursor_ranges.get(&origin.run_id)
-                && range.contains_origin(origin.sequence)
-            {
-                entry.room = None;
-                if request_ranges.len() < MAX_REQUESTED_RANGE_COUNT
-                    && request_ranges.iter().all(|known| known.0 != origin.run_id)
-                {
-                    request_ranges.push((origin.run_id, range));
+impl Operation for ResultPageQuery {
+    fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
+        if !matches!(self.step, Step::Lookup) {
+            match self.deadlines.poll_registry(round, context)? {
+                Ok(Response::Feed(feed)) => self.add_feed_page(feed),
+                Ok(Response::RoomStatuses(statuses)) => return Some(self.finish_page(&statuses)),
+                Ok(response) => unreachable!("{response:?} answers no request of a page"),
+                Err(_) if self.has_read_feed => return Some(self.finish_page(&[])),
+                Err(error) => {
+                    return Some(Outcome::Response {
+                        request_id: self.request_id,
+                        response: ApiResponse::Error(error),
+                    });
                 }
             }
-            entries.push((entry.lifetime_ms.saturating_add(sent_us / 1000), PageEntry::Result(entry)));
+            self.step = Step::Lookup;
         }
-        Some((entries, batch.has_more))
-    }
-
-    fn push_entry(&mut self, run_id: RunId, entry: Self::Entry) -> bool {
-        let entry = match entry {
-            PageEntry::Result(entry) => entry,
-            PageEntry::Expired { range, gap_age_ms } => {
-                self.has_passed_expired_entries = true;
-                self.min_gap_age_ms = self.min_gap_age_ms.into_iter().chain(gap_age_ms).min();
-                self.sources.entry(run_id).and_modify(|source| source.consumed = range);
-                return true;
-            }
-        };
-        if let Some(room) = entry.room.filter(|room| !self.room_ids.contains(&room.room_id)) {
-            if self.rooms.len() == self.limit {
-                return false;
-            }
-            self.room_ids.insert(room.room_id);
-            self.rooms.push(*room);
-        }
-        self.sources.entry(run_id).and_modify(|source| source.consumed.sequence = entry.sequence);
-        true
-    }
-
-    fn build_response(&mut self, has_more: bool, is_exhaustive: bool) -> ApiResponse {
-        let evidence = PageEvidence {
-            reports: self.sources.iter().filter_map(|(run_id, source)| Some((*run_id, source.report?))).collect(),
-            has_silent_nodes: self.sources.values().any(|source| !source.has_answered),
-            has_more,
-            is_first_page: self.cursor.is_none(),
-            has_passed_expired_entries: self.has_passed_expired_entries,
-        };
-        let previous_age = self.cursor.as_mut().and_then(|cursor| cursor.0.unread_age.take());
-        let (unread_age, may_have_gap) = evidence.update_unread_age(previous_age);
-        let reader_age_ms = unread_age.as_ref().map_or(u64::MAX, UnreadAge::get_max_reader_age_ms);
-        let has_missed_originals = self.min_gap_age_ms.is_some_and(|gap_age_ms| gap_age_ms <= reader_age_ms);
-        // If no node has answered the first page, its cursor has no age, and must not look like one of `c8de75d`.
-        let is_unread = self.cursor_ranges.is_empty() && self.sources.values().all(|source| !source.has_answered);
-        let ranges = self.sources.iter().filter(|_| !is_unread).map(|(run_id, source)| (*run_id, source.consumed));
-        let past_ranges = (self.cursor.iter().flat_map(|cursor| cursor.0.positions.iter_ranges()))
-            .filter(|(run_id, _)| !self.sources.contains_key(run_id))
-            .take(self.sources.len().max(MIN_PAST_RUN_COUNT));
-        ApiResponse::Results(ResultPage {
-            rooms: std::mem::take(&mut self.rooms),
-            cursor: FeedCursor(Box::new(CursorFields { positions: ranges.chain(past_ranges).collect(), unread_age })),
-            has_more,
-            is_complete: is_exhaustive && !has_more,
-            has_gap: may_have_gap || self.has_undetectable_gap || has_missed_originals && self.cursor.is_some(),
-        })
+        let rooms = self.lookup.poll(round, context, view)?;
+        self.add_results(rooms);
+        self.start_next_step(round, context)
     }
 }

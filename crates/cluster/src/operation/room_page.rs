@@ -1,85 +1,133 @@
-//! A page of the room listing: the nodes' rooms, merged by room id.
+//! A page of the room listing. The registry has the ids, and the holders have the phases of the live rooms.
 
-use std::collections::BTreeMap;
-
+use framelog_metadata::{Request, RequestError, Response, RoomFilter};
 use framelog_protocol::RoomId;
 
-use super::scan::{KeyedEntries, PageBuilder};
-use crate::feed_cursor::RunId;
-use crate::message::{Batch, Request};
-use crate::room_listing::{PhaseEvidence, RoomBatchRequest};
+use super::batch_lookup::{BatchLookup, FoundRoom, LookupGoal};
+use super::{Operation, Outcome, Round};
+use crate::message::Context;
+use crate::room_batches::RoomEvidence;
 use crate::view::View;
-use crate::{ApiResponse, RoomPage, RoomPhase};
+use crate::{ApiError, ApiResponse, RoomPage, RoomPhase, UnavailableReason};
 
-/// The entries that the nodes together are asked for, for each room of the page: twice its three copies.
-const ENTRIES_PER_ROOM: usize = 6;
-const MIN_BATCH_ROOM_COUNT: usize = 8;
+/// The fewest ids that one request asks for if some may not pass the filter.
+const MIN_FILTERED_ROOM_COUNT: usize = 256;
 
-pub(crate) struct RoomPageBuilder {
-    first_request: RoomBatchRequest,
+/// The limits of the steps of one page.
+pub(super) struct PageDeadlines {
+    /// No further rooms are read from the registry after this time, and the page is returned short.
+    pub fill_us: u64,
+    pub lookup_us: u64,
+    pub registry_us: u64,
+    /// The registry answers by its deadline, unless its thread has stopped.
+    timeout_us: u64,
+}
+
+impl PageDeadlines {
+    pub fn new(now_us: u64) -> Self {
+        let [fill_us, lookup_us, registry_us, timeout_us] = [1000, 2500, 3000, 3200].map(|ms| now_us + ms * 1000);
+        Self { fill_us, lookup_us, registry_us, timeout_us }
+    }
+
+    pub fn poll_registry(&self, round: &mut Round, context: &Context) -> Option<Result<Response, ApiError>> {
+        let timeout = (context.now_us >= self.timeout_us).then_some(Err(RequestError::Timeout));
+        Some(round.take_registry_result().or(timeout)?.map_err(|error| UnavailableReason::from(error).into()))
+    }
+}
+
+enum Step {
+    Start,
+    ListRooms,
+    Lookup(framelog_metadata::RoomPage),
+}
+
+pub(crate) struct RoomPageQuery {
+    request_id: u64,
+    deadlines: PageDeadlines,
     phase: Option<RoomPhase>,
     limit: usize,
-    /// The last room that each node has sent.
-    received_room_ids: BTreeMap<RunId, RoomId>,
-    rooms: Vec<(RoomId, Option<RoomPhase>)>,
-    /// The room whose entries are being merged.
-    pending_room: Option<(RoomId, PhaseEvidence)>,
-    last_room_id: Option<RoomId>,
+    step: Step,
+    lookup: BatchLookup,
+    page: RoomPage,
+    has_listed_rooms: bool,
 }
 
-impl RoomPageBuilder {
-    pub fn new(previous_room_id: Option<RoomId>, phase: Option<RoomPhase>, limit: usize, view: &View) -> Self {
-        let max_count = (ENTRIES_PER_ROOM * limit / view.iter_alive().len().max(1)).max(MIN_BATCH_ROOM_COUNT);
-        let includes_ended = phase.is_none_or(|phase| phase == RoomPhase::Ended);
-        Self {
-            first_request: RoomBatchRequest { previous_room_id, max_count, includes_ended },
-            phase,
-            limit,
-            received_room_ids: BTreeMap::new(),
-            rooms: Vec::new(),
-            pending_room: None,
-            last_room_id: previous_room_id,
-        }
+impl RoomPageQuery {
+    pub fn new(
+        now_us: u64,
+        request_id: u64,
+        previous_room_id: Option<RoomId>,
+        phase: Option<RoomPhase>,
+        limit: usize,
+    ) -> Self {
+        let deadlines = PageDeadlines::new(now_us);
+        let lookup = BatchLookup::new(LookupGoal::Phase, deadlines.lookup_us);
+        let page = RoomPage { rooms: Vec::new(), last_room_id: previous_room_id, is_complete: true };
+        Self { request_id, deadlines, phase, limit, step: Step::Start, lookup, page, has_listed_rooms: false }
     }
 
-    fn finish_pending_room(&mut self) {
-        let Some((room_id, evidence)) = self.pending_room.take() else { return };
-        self.last_room_id = Some(room_id);
-        if !evidence.is_current || self.phase.is_none_or(|phase| phase == evidence.phase) {
-            self.rooms.push((room_id, evidence.is_current.then_some(evidence.phase)));
+    fn request_rooms(&mut self, round: &mut Round, context: &mut Context) -> Option<Outcome> {
+        // A room has ended before the registry hears of it, so the filter for ended rooms reads the live ones too.
+        let filter =
+            if self.phase.is_some_and(|phase| phase != RoomPhase::Ended) { RoomFilter::Live } else { RoomFilter::All };
+        let limit = (self.limit - self.page.rooms.len()).max(self.phase.map_or(0, |_| MIN_FILTERED_ROOM_COUNT));
+        let request = Request::ListRooms { previous_room_id: self.page.last_room_id, filter, limit };
+        round.ask_registry(context, request, self.deadlines.registry_us);
+        self.step = Step::ListRooms;
+        None
+    }
+
+    /// `live_rooms` are those of `listed` that have not ended.
+    fn add_rooms(&mut self, listed: framelog_metadata::RoomPage, live_rooms: Vec<FoundRoom>) {
+        let mut live_phases = live_rooms.into_iter().map(|room| match room.evidence {
+            RoomEvidence::Phase(phase) => Some(phase),
+            _ => None,
+        });
+        self.page.is_complete &= listed.is_complete;
+        self.has_listed_rooms = true;
+        for (room_id, has_ended) in listed.rooms {
+            if self.page.rooms.len() == self.limit {
+                return;
+            }
+            let phase = if has_ended { Some(RoomPhase::Ended) } else { live_phases.next().flatten() };
+            if phase.zip(self.phase).is_none_or(|(phase, expected_phase)| phase == expected_phase) {
+                self.page.rooms.push((room_id, phase));
+            }
+            self.page.last_room_id = Some(room_id);
         }
+        self.page.last_room_id = listed.last_room_id;
+    }
+
+    fn respond(&mut self, error: Option<ApiError>) -> Option<Outcome> {
+        let page = RoomPage { rooms: std::mem::take(&mut self.page.rooms), ..self.page };
+        let response = error.filter(|_| !self.has_listed_rooms).map_or(ApiResponse::Rooms(page), ApiResponse::Error);
+        Some(Outcome::Response { request_id: self.request_id, response })
     }
 }
 
-impl PageBuilder for RoomPageBuilder {
-    type Entry = (RoomId, PhaseEvidence);
-
-    fn build_request(&mut self, run_id: RunId) -> Request {
-        let previous_room_id = self.received_room_ids.get(&run_id).copied().or(self.first_request.previous_room_id);
-        Request::ListRooms(RoomBatchRequest { previous_room_id, ..self.first_request })
-    }
-
-    fn accept_batch(&mut self, run_id: RunId, _sent_us: u64, batch: Batch) -> Option<KeyedEntries<Self::Entry>> {
-        let Batch::Rooms(batch) = batch else { return None };
-        self.received_room_ids.extend(batch.rooms.last().map(|(room_id, _)| (run_id, *room_id)));
-        let entries = batch.rooms.into_iter().map(|(room_id, evidence)| (room_id.0, (room_id, evidence)));
-        Some((entries.collect(), batch.has_more))
-    }
-
-    fn push_entry(&mut self, _run_id: RunId, entry: Self::Entry) -> bool {
-        if self.pending_room.is_some_and(|(room_id, _)| room_id != entry.0) {
-            self.finish_pending_room();
+impl Operation for RoomPageQuery {
+    fn poll(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Option<Outcome> {
+        match self.step {
+            Step::Start => return self.request_rooms(round, context),
+            Step::ListRooms => match self.deadlines.poll_registry(round, context)? {
+                Ok(Response::Rooms(listed)) => {
+                    self.lookup.add_rooms(listed.rooms.iter().filter(|(_, has_ended)| !has_ended).map(|room| room.0));
+                    self.step = Step::Lookup(listed);
+                }
+                Ok(response) => unreachable!("{response:?} does not answer `ListRooms`"),
+                Err(error) => return self.respond(Some(error)),
+            },
+            Step::Lookup(_) => {}
         }
-        if self.rooms.len() == self.limit {
-            return false;
+        let live_rooms = self.lookup.poll(round, context, view)?;
+        if let Step::Lookup(listed) = std::mem::replace(&mut self.step, Step::Start) {
+            self.add_rooms(listed, live_rooms);
         }
-        self.pending_room = self.pending_room.max(Some(entry));
-        true
-    }
-
-    fn build_response(&mut self, has_more: bool, is_exhaustive: bool) -> ApiResponse {
-        self.finish_pending_room();
-        let (rooms, last_room_id) = (std::mem::take(&mut self.rooms), self.last_room_id.filter(|_| has_more));
-        ApiResponse::Rooms(RoomPage { rooms, last_room_id, is_complete: is_exhaustive })
+        let is_short = self.page.last_room_id.is_some() && self.page.rooms.len() < self.limit;
+        if is_short && context.now_us < self.deadlines.fill_us {
+            self.request_rooms(round, context)
+        } else {
+            self.respond(None)
+        }
     }
 }

@@ -47,6 +47,7 @@ fn replays_outlast_a_rolling_restart_with_empty_disks_until_their_retention_ends
             network.wait_until_converged(5000);
             wait_until_replicated(&mut network);
             assert!(room_ids.iter().all(|room_id| count_copies(&network, *room_id) >= 3), "{server_count} servers");
+            crate::members::wait_until_ready(&mut network, 3000);
         }
         (0..server_count).for_each(|index| network.start_node(index));
         network.run_for_ms(100_000 - network.now_us / 1000);
@@ -139,14 +140,16 @@ fn a_replica_that_outlives_its_result_is_not_archived_again() {
 }
 
 #[test]
-fn a_changed_retention_gives_the_replay_within_the_shorter_one_and_404_once_no_server_has_it() {
+fn a_result_keeps_its_retention_on_servers_with_another_one() {
     // Each combination of kept and empty disks.
-    for (disk_mask, [old_retention_s, new_retention_s]) in (0..8).zip([[3600, 60]; 8]).chain([(0, [60, 3600])]) {
+    for (disk_mask, [old_retention_s, new_retention_s]) in
+        (0..8).zip([[3600, 60]; 8]).chain([0, 7].map(|mask| (mask, [60, 3600])))
+    {
         let mut network = Network::new(56);
         network.config.replay_retention_s = old_retention_s;
         let mut network = network.with_servers(3);
         let old_room_id = create_replays(&mut network, 1)[0];
-        network.run_for_ms(50_000);
+        network.run_for_ms(40_000);
         let new_room_id = create_replays(&mut network, 1)[0];
         network.config.replay_retention_s = new_retention_s;
         for index in 0..3 {
@@ -158,9 +161,11 @@ fn a_changed_retention_gives_the_replay_within_the_shorter_one_and_404_once_no_s
             network.run_for_ms(5000);
             assert_eq!(download_replay(&mut network, index, new_room_id), Ok(build_replay(new_room_id)));
         }
-        let expected = if new_retention_s == 60 { Err(ApiError::RoomNotFound) } else { Ok(build_replay(old_room_id)) };
+        network.run_for_ms(10_000);
+        let expected = if old_retention_s == 60 { Err(ApiError::RoomNotFound) } else { Ok(true) };
         for index in 0..3 {
-            assert_eq!(download_replay(&mut network, index, old_room_id), expected, "disk_mask = {disk_mask}");
+            let replay = download_replay(&mut network, index, old_room_id);
+            assert_eq!(replay.map(|replay| replay == build_replay(old_room_id)), expected, "disk_mask = {disk_mask}");
         }
     }
 }

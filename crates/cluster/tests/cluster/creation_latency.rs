@@ -6,6 +6,7 @@ use framelog_cluster::UnavailableReason;
 use rand::RngExt;
 
 use crate::harness::{Network, build_create_request, unwrap_creation};
+use crate::members::find_leader;
 
 const REQUEST_INTERVAL_MS: u64 = 50;
 const REQUEST_COUNT: usize = 400;
@@ -51,12 +52,53 @@ fn a_server_whose_large_messages_are_lost_delays_no_creation_by_a_second() {
 }
 
 #[test]
+fn a_registry_leader_whose_large_messages_are_lost_delays_no_creation_by_a_second() {
+    for server_count in [3, 4, 5, 9, 12] {
+        let mut network = Network::new(server_count as u64).with_servers(server_count);
+        let leader_index = find_leader(&network, 0);
+        network.nodes[leader_index].max_message_bytes = 500;
+        let index = (leader_index + 1) % server_count;
+        // Their registrations fill an entry.
+        let requests = (0..20).map(|key_index| build_create_request(Some(&format!("key {key_index}"))));
+        let request_ids = Vec::from_iter(requests.map(|request| network.send_request(index, request)));
+        network.run_for_ms(1000);
+        for request_id in request_ids {
+            let result = network.responses.remove(&request_id).map(unwrap_creation);
+            assert!(matches!(result, Some(Ok(_))), "{server_count} servers: {result:?}");
+        }
+    }
+}
+
+#[test]
 fn a_server_that_reaches_only_one_other_delays_no_creation_by_a_second() {
     for server_count in 4..10 {
         let mut network = Network::new(server_count as u64).with_servers(server_count);
         network.blocked_links.extend((1..server_count).flat_map(|other| [(other, 3), (3, other)]));
         assert_creation_within(&mut network, 1000, |_, _| {});
     }
+}
+
+/// Frequent requests would each find the relay of an earlier one.
+#[test]
+fn a_lost_link_among_three_servers_delays_no_single_creation_by_800_ms() {
+    let links = [(0, 1), (1, 0), (0, 2), (2, 0), (1, 2), (2, 1)];
+    let mut slow_cases = Vec::new();
+    for (seed, delay_ms) in (0..).zip((0..3500).step_by(110)) {
+        let mut network = Network::new(seed).with_servers(3);
+        for (origin, other) in links {
+            for lost_links in [vec![(origin, other)], vec![(other, origin)], vec![(origin, other), (other, origin)]] {
+                network.blocked_links.extend(lost_links.iter().copied());
+                network.run_for_ms(delay_ms);
+                let start_us = network.now_us;
+                network.create_room(origin, None).unwrap();
+                let latency_ms = (network.now_us - start_us) / 1000;
+                slow_cases.extend((latency_ms > 800).then_some((latency_ms, delay_ms, origin, lost_links)));
+                network.blocked_links.clear();
+                network.run_for_ms(5000);
+            }
+        }
+    }
+    assert!(slow_cases.is_empty(), "(latency_ms, delay_ms, origin, lost_links): {slow_cases:?}");
 }
 
 #[test]
@@ -102,12 +144,19 @@ fn an_announced_scale_in_across_zones_delays_no_creation_by_a_second() {
         let mut network = Network::new(seed).with_servers(9);
         assert_creation_within(&mut network, 1000, |network, step| match step {
             10 => (3..9).for_each(|index| network.call_node(index, |cluster, _, _| cluster.begin_drain())),
-            23..29 => {
-                network.call_node(step - 20, |cluster, now_us, host| cluster.leave(now_us, host, true));
-                network.stop_node(step - 20);
+            // One server exits in each step, once its drain permits.
+            23.. => {
+                let is_drained = |index: &usize| {
+                    network.nodes[*index].cluster.is_some() && crate::lifecycle::poll_drain(network, *index)
+                };
+                if let Some(index) = (3..9).find(is_drained) {
+                    network.call_node(index, |cluster, now_us, host| cluster.leave(now_us, host, true));
+                    network.stop_node(index);
+                }
             }
             _ => {}
         });
+        assert!(network.nodes[3..].iter().all(|node| node.cluster.is_none()), "seed {seed}: a drain has not ended");
     }
 }
 
@@ -138,11 +187,10 @@ fn a_drained_server_that_exits_with_replicas_does_not_count_as_a_second_fault() 
 }
 
 #[test]
-fn a_coordinator_that_cannot_finish_a_search_does_not_preempt_its_successor() {
+fn a_lost_link_just_after_a_restart_of_all_servers_delays_no_creation_by_800_ms() {
     for seed in 0..3 {
         let mut network = Network::new(seed).with_servers(7);
         network.delay_us = 10_000;
-        // Rooms without a leader in over 128 shards keep node 6 from confirming, so every key needs a search.
         network.create_rooms(0, 600, 1000);
         (0..6).for_each(|index| network.start_node(index));
         network.restore_node(6);
@@ -152,9 +200,9 @@ fn a_coordinator_that_cannot_finish_a_search_does_not_preempt_its_successor() {
     }
 }
 
-/// Callers then ask a second coordinator while the first is healthy.
+/// A second placement is then tried while the first is healthy.
 #[test]
-fn coordinators_do_not_preempt_each_other_until_the_timeout_while_the_round_trip_is_underestimated() {
+fn no_creation_fails_while_the_round_trip_is_underestimated() {
     let mut network = Network::new(62).with_servers(6);
     network.delay_us = 124_000;
     assert_creation_within(&mut network, 3500, |_, _| {});
@@ -175,7 +223,7 @@ fn a_distant_server_in_a_crash_loop_fails_no_creation() {
 }
 
 #[test]
-fn a_coordinator_whose_replies_are_lost_does_not_starve_a_request_without_a_key() {
+fn a_server_whose_replies_are_lost_does_not_starve_a_request_without_a_key() {
     let mut network = Network::new(3);
     network.delay_us = 60_000;
     let mut network = network.with_servers(6);
@@ -199,4 +247,23 @@ fn two_full_servers_of_three_report_their_capacity() {
     network.run_for_ms(15_000);
     let error = (0..100).find_map(|_| network.create_room(0, None).err());
     assert_eq!(error, Some(UnavailableReason::AtCapacity.into()));
+}
+
+/// Gossip takes seconds to list the server as down, and only its peers suspect it sooner.
+#[test]
+fn a_dead_adviser_delays_a_creation_by_under_30_ms() {
+    let mut network = Network::new(1).with_servers(30);
+    let voter_ids = network.call_node(0, |cluster, _, _| cluster.get_registry_status().unwrap().voter_ids.clone());
+    let indices = Vec::from_iter((1..30).filter(|index| voter_ids.iter().all(|id| id.0 as usize != *index)).take(3));
+    indices.into_iter().for_each(|index| network.stop_node(index));
+    // The advisers then suggest none of the dead servers.
+    network.run_for_ms(900);
+    let latencies_ms = Vec::from_iter((0..40).map(|_| {
+        let start_us = network.now_us;
+        network.create_room(0, None).unwrap();
+        (network.now_us - start_us) / 1000
+    }));
+    // Two dead advisers leave one suggestion, which is not enough to hurry.
+    let slow_count = latencies_ms.iter().filter(|latency_ms| **latency_ms >= 45).count();
+    assert!(slow_count <= 2, "{latencies_ms:?}");
 }

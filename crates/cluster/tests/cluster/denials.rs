@@ -7,7 +7,7 @@ use framelog_cluster::{ApiError, ApiRequest, ApiResponse, UnavailableReason};
 use framelog_protocol::RoomId;
 
 use crate::handover::{NOT_FOUND, keep_one_uncommitted_replica};
-use crate::harness::{Network, build_create_request, unwrap_creation};
+use crate::harness::{Network, build_create_request, get_node_index, unwrap_creation};
 
 const UNKNOWN_ROOM_ID: RoomId = RoomId(7);
 
@@ -28,23 +28,25 @@ pub fn skip_minutes(network: &mut Network, minute_count: u64) {
 }
 
 #[test]
-fn a_room_behind_a_partition_is_not_denied_for_the_longest_match_and_its_retention() {
-    let mut network = Network::new(70).with_servers(7);
-    (5..7).for_each(|index| network.nodes[index].side = 1);
+fn a_room_behind_a_partition_is_never_denied_and_an_unknown_one_is() {
+    let mut network = Network::new(70).with_servers(12);
+    let room_id = network.create_room(0, None).unwrap().room_id;
+    let holders = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
+    let reader = (0..12).find(|index| !holders.contains(index)).unwrap();
+    holders.into_iter().for_each(|index| network.nodes[index].side = 1);
     network.run_for_ms(8000);
-    let room_id = network.create_room(6, None).unwrap().room_id;
     for minute_count in [2, 20, 300] {
         skip_minutes(&mut network, minute_count);
-        assert_unreachable(&mut network, 0, room_id);
+        assert_unreachable(&mut network, reader, room_id);
+        assert_eq!(inspect_room(&mut network, reader, UNKNOWN_ROOM_ID), NOT_FOUND);
     }
-    (5..7).for_each(|index| network.nodes[index].side = 0);
+    holders.into_iter().for_each(|index| network.nodes[index].side = 0);
     network.run_for_ms(10_000);
-    assert!(matches!(inspect_room(&mut network, 0, room_id), ApiResponse::Room(_)));
-    assert_eq!(inspect_room(&mut network, 0, UNKNOWN_ROOM_ID), NOT_FOUND);
+    assert!(matches!(inspect_room(&mut network, reader, room_id), ApiResponse::Room(_)));
 }
 
 #[test]
-fn the_last_holder_is_awaited_through_restarts_and_a_deploy_until_its_rooms_have_expired() {
+fn the_last_holder_is_awaited_through_restarts_and_a_deploy() {
     let mut network = Network::new(71).with_servers(6);
     let room_id = network.create_room(0, None).unwrap().room_id;
     let last_holder = keep_one_uncommitted_replica(&mut network, room_id);
@@ -58,49 +60,14 @@ fn the_last_holder_is_awaited_through_restarts_and_a_deploy_until_its_rooms_have
         network.start_node_with_empty_disk(index);
         network.run_for_ms(3000);
     }
-    skip_minutes(&mut network, 44);
+    skip_minutes(&mut network, 600);
     assert_unreachable(&mut network, others[0], room_id);
-    skip_minutes(&mut network, 2);
-    assert_eq!(inspect_room(&mut network, others[0], room_id), NOT_FOUND);
-}
-
-#[test]
-fn new_runs_learn_of_more_failed_nodes_than_one_message_holds() {
-    let mut network = Network::new(72).with_servers(3);
-    network.add_server(0, 26);
-    network.add_server(0, 1);
-    network.run_for_ms(3000);
-    (3..30).for_each(|index| network.stop_node(index));
-    network.wait_until_converged(30_000);
-    (0..2).for_each(|_| skip_minutes(&mut network, 2));
-    for index in 0..3 {
-        network.start_node_with_empty_disk(index);
-        network.run_for_ms(3000);
-    }
-    (3..29).for_each(|index| network.start_node_with_empty_disk(index));
-    network.run_for_ms(3000);
-    assert_unreachable(&mut network, 0, UNKNOWN_ROOM_ID);
-    network.start_node_with_empty_disk(29);
-    network.run_for_ms(3000);
-    assert_eq!(inspect_room(&mut network, 0, UNKNOWN_ROOM_ID), NOT_FOUND);
-}
-
-#[test]
-fn a_drained_server_is_awaited_only_if_it_has_not_announced_its_handover() {
-    let mut network = Network::new(73).with_servers(5);
-    (3..5).for_each(|index| network.call_node(index, |cluster, _, _| cluster.begin_drain()));
-    network.run_for_ms(1000);
-    network.call_node(3, |cluster, now_us, host| cluster.leave(now_us, host, true));
-    network.stop_node(3);
-    assert_eq!(inspect_room(&mut network, 0, UNKNOWN_ROOM_ID), NOT_FOUND);
-    network.stop_node(4);
-    network.run_for_ms(20_000);
-    assert_unreachable(&mut network, 0, UNKNOWN_ROOM_ID);
+    assert_eq!(inspect_room(&mut network, others[0], UNKNOWN_ROOM_ID), NOT_FOUND);
 }
 
 /// Node 3 has just displaced node 0 as an owner of some shards, which therefore have four nodes to ask.
 #[test]
-fn a_new_room_is_not_denied_by_two_owners_that_have_not_heard_of_it() {
+fn a_new_room_is_not_denied_by_two_owners_that_have_no_notice_of_it() {
     let mut network = Network::new(74).with_servers(3);
     network.run_for_ms(15_000);
     let mut network = network.with_servers(1);

@@ -6,11 +6,12 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use framelog_cluster::{
-    ApiError, ApiRequest, ApiResponse, Cluster, ClusterConfig, ClusterMetrics, CreatedRoom, Host, LocalRoom,
-    MAX_MESSAGE_BYTES, PlacementHost,
+    ApiError, ApiRequest, ApiResponse, Cluster, ClusterConfig, ClusterMetrics, CreatedRoom, Host, InlineRegistry,
+    LocalRoom, MAX_MESSAGE_BYTES, PlacementHost,
 };
 use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_fs::{MemoryFileSystem, UnreservedSpace};
+use framelog_marker::HostMemory;
 use framelog_protocol::{
     BootId, Control, ControlError, Creation, End, EndReason, Entry, Grant, History, Member, MemberId, NodeId, Replay,
     RoomId, RoomSettings, ServerAddress, ServerId, Zone,
@@ -21,12 +22,14 @@ use rand::{RngExt, SeedableRng};
 pub const SETTINGS: RoomSettings = RoomSettings::new(4, 60, 8).with_join_timeout_ms(30_000).with_frame_limit(10_000);
 const STEP_US: u64 = 1000;
 const REPAIR_INTERVAL_US: u64 = 200_000;
+const SURVEY_INTERVAL_US: u64 = 50_000;
 const MAX_UNREAD_MESSAGE_COUNT: usize = 8192;
 const FIRST_PORT: u16 = 10_000;
 
 pub fn build_create_request(idempotency_key: Option<&str>) -> ApiRequest {
     let idempotency_key = idempotency_key.map(str::to_owned);
     ApiRequest::CreateRoom {
+        players: Vec::new(),
         metadata: String::new(),
         settings: SETTINGS,
         seat_groups: Vec::new(),
@@ -69,14 +72,16 @@ impl ModelRoom {
     }
 }
 
-type SentMessage = (Member, SocketAddr, Vec<u8>);
+/// The sender, the destination, the bytes, and whether it is a handshake message.
+type SentMessage = (Member, SocketAddr, Vec<u8>, bool);
 
 #[derive(Default)]
 pub struct World {
     pub rooms: BTreeMap<RoomId, ModelRoom>,
-    room_ids: BTreeMap<u128, Vec<RoomId>>,
     /// The rooms with an entry to commit: the creation, or else the end.
     pub uncommitted_rooms: BTreeSet<RoomId>,
+    /// The first that was proposed for each room.
+    end_reasons: BTreeMap<RoomId, EndReason>,
     pub messages: Vec<SentMessage>,
     /// The members that every node's failure detector suspects.
     pub suspected_members: BTreeSet<MemberId>,
@@ -86,6 +91,10 @@ pub struct TestNode {
     pub member: Member,
     pub cluster: Option<Cluster>,
     pub disk: MemoryFileSystem,
+    /// Only thread 0 has one. Its files are on that thread's disk.
+    pub registry: Option<InlineRegistry>,
+    /// That of the server, on thread 0. A restart keeps it, unless the test replaces it.
+    pub host_memory: HostMemory,
     file_queue: FileQueue,
     pub has_hung_disk: bool,
     /// A paused node runs no timers and receives nothing.
@@ -96,7 +105,7 @@ pub struct TestNode {
     pub max_message_bytes: usize,
     /// The node runs no timer and reads nothing until it has paid [`Network::message_cost_us`] for its messages so far.
     busy_until_us: u64,
-    unread_messages: VecDeque<(Member, Vec<u8>)>,
+    unread_messages: VecDeque<SentMessage>,
 }
 
 impl TestNode {
@@ -115,7 +124,12 @@ struct TestHost<'a> {
 impl Host for TestHost<'_> {
     fn send_message(&mut self, peer_address: SocketAddr, _: BootId, message: &[u8]) {
         assert!(message.len() <= MAX_MESSAGE_BYTES);
-        self.world.messages.push((self.local, peer_address, message.to_vec()));
+        self.world.messages.push((self.local, peer_address, message.to_vec(), false));
+    }
+
+    fn send_handshake(&mut self, peer_address: SocketAddr, message: &[u8]) {
+        assert!(message.len() <= MAX_MESSAGE_BYTES);
+        self.world.messages.push((self.local, peer_address, message.to_vec(), true));
     }
 
     fn create_room(&mut self, room_id: RoomId, members: [Member; 3], creation: &Creation) {
@@ -133,7 +147,6 @@ impl Host for TestHost<'_> {
             },
         );
         assert!(previous.is_none(), "room {room_id} was created twice");
-        self.world.room_ids.entry(creation.idempotency_hash).or_default().push(room_id);
         self.world.uncommitted_rooms.insert(room_id);
     }
 
@@ -147,9 +160,13 @@ impl Host for TestHost<'_> {
         })
     }
 
-    fn find_rooms(&self, idempotency_hash: u128) -> Vec<RoomId> {
-        let room_ids = self.world.room_ids.get(&idempotency_hash).into_iter().flatten().copied();
-        room_ids.filter(|room_id| self.world.rooms[room_id].is_held_by(&self.local)).collect()
+    fn list_replicas(&self) -> Vec<RoomId> {
+        self.world.rooms.keys().copied().filter(|room_id| self.has_replica(*room_id)).collect()
+    }
+
+    fn get_first_entry(&self, room_id: RoomId) -> Option<(Creation, Vec<Member>)> {
+        let room = self.world.rooms.get(&room_id).filter(|room| room.is_held_by(&self.local))?;
+        Some((room.history.get_creation().clone(), room.members.to_vec()))
     }
 
     fn has_replica(&self, room_id: RoomId) -> bool {
@@ -165,17 +182,17 @@ impl Host for TestHost<'_> {
         self.world.rooms.iter().filter(|(_, room)| is_uncommitted(room)).map(|(room_id, _)| *room_id).collect()
     }
 
-    fn list_stalled_rooms(&self) -> Vec<(RoomId, u128)> {
-        let add_hash = |room_id| (room_id, self.world.rooms[&room_id].history.get_creation().idempotency_hash);
-        self.list_uncommitted_rooms().into_iter().map(add_hash).collect()
-    }
-
-    fn end_room(&mut self, room_id: RoomId) {
+    fn end_room(&mut self, room_id: RoomId, reason: EndReason) {
+        self.world.end_reasons.entry(room_id).or_insert(reason);
         self.world.uncommitted_rooms.insert(room_id);
     }
 
     fn control_room(&mut self, _: RoomId, _: &Control) -> Result<Option<u32>, ControlError> {
         unreachable!("the client's tests cover controls, on real rooms")
+    }
+
+    fn read_visible_entries(&mut self, _: RoomId, _: std::ops::Range<u32>, _: u32) -> Option<(u32, Vec<u8>)> {
+        None
     }
 
     fn open_entry_stream(&self, room_id: RoomId) -> Option<ChunkStream> {
@@ -209,7 +226,14 @@ impl PlacementHost for TestHost<'_> {
     }
 }
 
-fn encode_entry(entry: Entry) -> Vec<u8> {
+fn handle_message(cluster: &mut Cluster, now_us: u64, host: &mut dyn Host, message: SentMessage) {
+    match message {
+        (_, _, bytes, true) => _ = cluster.handle_handshake(now_us, &bytes),
+        (sender, _, bytes, false) => cluster.handle_message(now_us, host, &sender, &bytes),
+    }
+}
+
+pub fn encode_entry(entry: Entry) -> Vec<u8> {
     let mut payload = Vec::new();
     entry.encode(&mut payload);
     payload
@@ -233,6 +257,8 @@ pub struct Network {
     pub blocked_links: BTreeSet<(usize, usize)>,
     /// While it is set, no room commits an entry.
     pub is_commit_suspended: bool,
+    /// By the two bytes that name the kind of a message. A handshake has none.
+    pub sent_message_counts: BTreeMap<Option<[u8; 2]>, i64>,
     pub rng: StdRng,
     pub responses: BTreeMap<u64, ApiResponse>,
     next_request_id: u64,
@@ -254,6 +280,7 @@ impl Network {
             delayed_messages: VecDeque::new(),
             blocked_links: BTreeSet::new(),
             is_commit_suspended: false,
+            sent_message_counts: BTreeMap::new(),
             rng: StdRng::seed_from_u64(seed),
             responses: BTreeMap::new(),
             next_request_id: 0,
@@ -270,7 +297,7 @@ impl Network {
     }
 
     pub fn add_server(&mut self, zone_index: usize, thread_count: u16) {
-        let server_id = ServerId(self.nodes.len() as u32);
+        let (first_index, server_id) = (self.nodes.len(), ServerId(self.nodes.len() as u32));
         for thread_index in 0..thread_count {
             let port = FIRST_PORT + self.nodes.len() as u16;
             let member = Member {
@@ -283,6 +310,8 @@ impl Network {
                 member,
                 cluster: None,
                 disk: MemoryFileSystem::default(),
+                registry: None,
+                host_memory: HostMemory::default(),
                 file_queue: FileQueue::default(),
                 has_hung_disk: false,
                 is_paused: false,
@@ -291,20 +320,63 @@ impl Network {
                 busy_until_us: 0,
                 unread_messages: VecDeque::new(),
             });
-            self.start_node(self.nodes.len() - 1);
         }
+        (first_index..self.nodes.len()).for_each(|index| self.start_node(index));
     }
 
     /// Starts or restarts a node. It keeps its files and loses its replicas.
     pub fn start_node(&mut self, index: usize) {
+        let thread_indices = self.list_threads(index);
+        let first_boot_id = self.nodes[thread_indices.start].member.id.boot_id;
+        let derived_boot_id = first_boot_id.derive_thread_boot((index - thread_indices.start) as u16);
         let node = &mut self.nodes[index];
         node.is_paused = false;
         self.world.rooms.values_mut().for_each(|room| _ = room.restored_nodes.remove(&node.member.id.node_id));
-        node.member.id.boot_id = BootId(self.rng.random());
+        // Unlike on a real server, a thread may restart alone.
+        let is_boot_used = node.member.id.boot_id == derived_boot_id || index == thread_indices.start;
+        node.member.id.boot_id = if is_boot_used { BootId(self.rng.random()) } else { derived_boot_id };
         let cluster =
             node.cluster.insert(Cluster::new(self.config.clone(), node.member, self.rng.random(), self.now_us));
         node.file_queue = FileQueue::default();
         cluster.open_files(self.now_us, &node.disk, "/replays".as_ref()).unwrap();
+        if index == thread_indices.start {
+            let config = self.config.build_registry_config(&node.member, self.rng.random());
+            let thread_count = (thread_indices.len() as u16).min(self.config.thread_count);
+            let memory = &mut node.host_memory;
+            node.registry =
+                Some(InlineRegistry::start(self.now_us, config, thread_count, &node.disk, memory, Vec::new()).0);
+        } else if let Some(registry) = &mut self.nodes[thread_indices.start].registry {
+            registry.driver.handle_thread_restart((index - thread_indices.start) as u16);
+        }
+    }
+
+    /// Returns the indices of the nodes on the server of node `index`.
+    fn list_threads(&self, index: usize) -> std::ops::Range<usize> {
+        let first_index = index - usize::from(self.nodes[index].member.id.node_id.thread_index);
+        let later_nodes = self.nodes[first_index + 1..].iter();
+        first_index..first_index + 1 + later_nodes.take_while(|node| node.member.id.node_id.thread_index > 0).count()
+    }
+
+    /// Runs the registry of each server whose thread 0 runs.
+    fn run_registries(&mut self) {
+        for index in 0..self.nodes.len() {
+            if self.nodes[index].registry.is_none() || self.nodes[index].is_paused {
+                continue;
+            }
+            let (thread_indices, mut commands) = (self.list_threads(index), Vec::new());
+            for (thread_index, node) in (0..).zip(&mut self.nodes[thread_indices]) {
+                let node_commands = node.cluster.iter_mut().flat_map(Cluster::take_registry_commands);
+                commands.extend(node_commands.map(|command| (thread_index, command)));
+            }
+            let TestNode { registry, host_memory, has_hung_disk, .. } = &mut self.nodes[index];
+            let memory = (!*has_hung_disk).then_some(host_memory);
+            for (thread_index, event) in registry.as_mut().unwrap().run_step(self.now_us, commands, memory) {
+                let index = index + usize::from(thread_index);
+                if self.nodes[index].cluster.is_some() {
+                    self.call_node(index, |cluster, now_us, host| cluster.handle_registry_event(now_us, host, event));
+                }
+            }
+        }
     }
 
     /// Restarts a node with its replicas.
@@ -335,7 +407,7 @@ impl Network {
     }
 
     pub fn stop_node(&mut self, index: usize) {
-        self.nodes[index].cluster = None;
+        (self.nodes[index].cluster, self.nodes[index].registry) = (None, None);
     }
 
     pub fn call_node<T>(&mut self, index: usize, call: impl FnOnce(&mut Cluster, u64, &mut dyn Host) -> T) -> T {
@@ -377,21 +449,27 @@ impl Network {
         if self.now_us.is_multiple_of(REPAIR_INTERVAL_US) {
             self.repair_rooms();
         }
+        for (_, _, bytes, is_handshake) in &self.world.messages {
+            let kind = [bytes[0], if bytes[0] < 2 { bytes[1] } else { 0 }];
+            *self.sent_message_counts.entry((!is_handshake).then_some(kind)).or_default() += 1;
+        }
         let messages = self.world.messages.drain(..);
-        let messages =
-            messages.filter(|(sender, _, bytes)| bytes.len() <= self.nodes[get_node_index(sender)].max_message_bytes);
+        let messages = messages
+            .filter(|(sender, _, bytes, _)| bytes.len() <= self.nodes[get_node_index(sender)].max_message_bytes);
         self.delayed_messages.extend(messages.map(|message| (self.now_us + self.delay_us, message)));
         let mut step_cost = 0;
         while step_cost < self.max_step_cost
             && self.delayed_messages.front().is_some_and(|(arrival_us, _)| *arrival_us <= self.now_us)
         {
-            let (_, (sender, destination, bytes)) = self.delayed_messages.pop_front().unwrap();
+            let (_, message) = self.delayed_messages.pop_front().unwrap();
+            let (sender, destination, bytes, _) = &message;
             step_cost += 1 + bytes.len() / 256;
             let index = usize::from(destination.port() - FIRST_PORT);
-            if self.is_reachable(get_node_index(&sender), index) && !self.rng.random_bool(self.loss_probability) {
-                self.deliver_message(index, sender, bytes);
+            if self.is_reachable(get_node_index(sender), index) && !self.rng.random_bool(self.loss_probability) {
+                self.deliver_message(index, message);
             }
         }
+        self.run_registries();
         for node in &mut self.nodes {
             let Some(cluster) = node.cluster.as_mut().filter(|_| !node.is_paused) else { continue };
             if node.busy_until_us > self.now_us {
@@ -399,10 +477,11 @@ impl Network {
             }
             let (sent_count, read_count) = (self.world.messages.len(), node.unread_messages.len());
             let host = &mut TestHost { local: node.member, world: &mut self.world, file_queue: &mut node.file_queue };
-            for (sender, bytes) in node.unread_messages.drain(..) {
-                cluster.handle_message(self.now_us, host, &sender, &bytes);
-            }
+            node.unread_messages.drain(..).for_each(|message| handle_message(cluster, self.now_us, host, message));
             cluster.advance(self.now_us, host);
+            if self.now_us.is_multiple_of(SURVEY_INTERVAL_US) && cluster.is_survey_open(self.now_us) {
+                cluster.answer_survey(cluster.survey_member_list());
+            }
             let message_count = read_count + self.world.messages.len() - sent_count;
             node.busy_until_us =
                 node.busy_until_us.max(self.now_us - STEP_US) + message_count as u64 * self.message_cost_us;
@@ -420,11 +499,11 @@ impl Network {
         }
     }
 
-    fn deliver_message(&mut self, index: usize, sender: Member, bytes: Vec<u8>) {
+    fn deliver_message(&mut self, index: usize, message: SentMessage) {
         if self.message_cost_us == 0 {
-            self.call_node(index, |cluster, now_us, host| cluster.handle_message(now_us, host, &sender, &bytes));
+            self.call_node(index, |cluster, now_us, host| handle_message(cluster, now_us, host, message));
         } else if self.nodes[index].unread_messages.len() < MAX_UNREAD_MESSAGE_COUNT {
-            self.nodes[index].unread_messages.push_back((sender, bytes));
+            self.nodes[index].unread_messages.push_back(message);
         }
     }
 
@@ -442,8 +521,8 @@ impl Network {
             }
             room.absent_members.retain(|absent| !members.iter().zip(is_running).any(|pair| pair == (absent, true)));
             if std::mem::replace(&mut room.is_committed, true) {
-                let end =
-                    End { reason: EndReason::Requested, last_agreed_frame: None, reporting_seats: Default::default() };
+                let reason = self.world.end_reasons.get(&room_id).copied().unwrap_or(EndReason::Requested);
+                let end = End { reason, last_agreed_frame: None, reporting_seats: Default::default() };
                 room.history.apply(&encode_entry(Entry::Ended(end))).unwrap();
             }
             self.mark_room_changed(room_id);

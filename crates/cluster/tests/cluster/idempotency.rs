@@ -13,7 +13,9 @@ fn concurrent_requests_on_all_servers_make_one_room() {
         (0..12).map(|index| network.send_request(index, build_create_request(Some("key")))).collect();
     let responses: Vec<_> = request_ids.into_iter().map(|id| unwrap_creation(network.wait_for_response(id))).collect();
     assert!(responses.iter().all(|response| response.is_ok() && *response == responses[0]));
-    assert_eq!(network.world.rooms.len(), 1);
+    network.run_for_ms(100);
+    let live_rooms = network.world.rooms.iter().filter(|(_, room)| !room.history.has_ended());
+    assert_eq!(Vec::from_iter(live_rooms.map(|(room_id, _)| *room_id)), [responses[0].as_ref().unwrap().room_id]);
     assert_ne!(network.create_room(0, Some("other key")), responses[0]);
 }
 
@@ -26,6 +28,7 @@ fn a_key_with_other_settings_or_groups_conflicts() {
         unwrap_creation(network.call_api(
             1,
             ApiRequest::CreateRoom {
+                players: Vec::new(),
                 metadata: String::new(),
                 settings,
                 seat_groups,
@@ -40,7 +43,7 @@ fn a_key_with_other_settings_or_groups_conflicts() {
 }
 
 #[test]
-fn a_key_lasts_as_long_as_its_room_and_outlives_all_of_its_owners() {
+fn a_key_lasts_as_long_as_its_room_and_outlives_restarts() {
     let mut network = Network::new(22).with_servers(12);
     let room = network.create_room(0, Some("key")).unwrap();
     network.run_for_ms(700_000);
@@ -177,15 +180,18 @@ fn a_zone_that_is_cut_off_binds_no_key_while_the_others_do() {
 #[test]
 fn creation_with_a_key_resumes_once_the_ids_of_a_lost_majority_run_again() {
     let mut network = Network::new(24).with_servers(7);
-    (3..7).for_each(|index| network.stop_node(index));
-    network.run_for_ms(590_000);
-    assert!(network.create_room(0, Some("key")).is_err());
-    assert!(network.create_room(0, None).is_ok());
-    network.run_for_ms(90_000);
-    assert!(network.create_room(0, Some("key")).is_err());
-    (3..7).for_each(|index| network.start_node_with_empty_disk(index));
+    let room = network.create_room(0, Some("earlier key")).unwrap();
+    (0..5).for_each(|index| network.stop_node(index));
+    network.run_for_ms(120_000);
+    assert!(network.create_room(6, Some("key")).is_err());
+    let holders = network.world.rooms[&room.room_id].members.map(|member| get_node_index(&member));
+    network.config.founding_delay_us = framelog_cluster::ClusterConfig::FOUNDING_DELAY_US;
+    // One holder keeps its replica.
+    (0..5).for_each(|index| network.nodes[index].disk = Default::default());
+    (0..5).for_each(|index| if index == holders[0] { network.restore_node(index) } else { network.start_node(index) });
     network.run_for_ms(5000);
-    assert!(network.create_room(0, Some("key")).is_ok());
+    network.create_room(6, Some("key")).unwrap();
+    assert_eq!(network.create_room(6, Some("earlier key")).unwrap().room_id, room.room_id);
 }
 
 #[test]
@@ -320,71 +326,27 @@ fn the_room_of_an_interrupted_attempt_does_not_take_the_key_of_an_archived_room(
     assert_no_second_room(&mut network, &[0, 1, 2], "key", &room);
 }
 
-/// Returns the indices of the owners of `key`, its first coordinator first.
-fn find_owners(network: &mut Network, key: &str) -> [usize; 3] {
-    let room_id = RoomId((xxhash_rust::xxh3::xxh3_128(key.as_bytes()) >> 64) as u64);
-    let list_asked_nodes = |index| {
-        let message_count = network.world.messages.len();
-        network.send_request(index, ApiRequest::InspectRoom { room_id });
-        let find_index = |address| network.nodes.iter().position(|node| node.member.peer_address == address);
-        Vec::from_iter(network.world.messages[message_count..].iter().filter_map(|message| find_index(message.1)))
-    };
-    (0..4).map(list_asked_nodes).find_map(|indices| indices.try_into().ok()).expect("one of four is no owner")
-}
-
-/// Has the first owner of a key start rooms without the second owner, and die before any commits. Asserts that a retry
-/// succeeds, and returns the number of rooms.
-#[track_caller]
-fn retry_after_failed_coordinator(network: &mut Network) -> usize {
-    let ([coordinator, unaware_owner, other_owner], room_count) =
-        (find_owners(network, "key"), network.world.rooms.len());
-    network.blocked_links.insert((coordinator, unaware_owner));
-    network.is_commit_suspended = true;
-    network.send_request(coordinator, build_create_request(Some("key")));
-    network.run_for_ms(500);
-    network.stop_node(coordinator);
-    network.is_commit_suspended = false;
-    network.run_for_ms(10);
-    assert!(network.create_room(other_owner, Some("key")).is_ok());
-    network.world.rooms.len() - room_count
-}
-
 #[test]
-fn established_owners_choose_among_the_rooms_of_a_failed_coordinator_just_after_a_restart() {
-    let room_counts = (0..8).map(|seed| {
+fn a_retry_succeeds_after_the_server_of_the_first_attempt_has_died_with_two_rooms_started() {
+    for seed in 0..8 {
         let mut network = Network::new(seed).with_servers(7);
-        (0..7).for_each(|index| network.start_node(index));
-        network.run_for_ms(2000);
-        retry_after_failed_coordinator(&mut network)
-    });
-    assert!(room_counts.filter(|count| *count == 2).count() >= 3, "too few coordinators started two rooms");
+        network.is_commit_suspended = true;
+        network.send_request(0, build_create_request(Some("key")));
+        network.run_for_ms(500);
+        assert_eq!(network.world.rooms.len(), 2, "seed {seed}");
+        network.stop_node(0);
+        network.is_commit_suspended = false;
+        network.run_for_ms(10);
+        let room = network.create_room(1, Some("key")).unwrap();
+        assert_eq!(network.create_room(2, Some("key")), Ok(room), "seed {seed}");
+    }
 }
 
 #[test]
-fn a_search_chooses_among_the_rooms_of_a_failed_coordinator() {
-    let room_counts = (0..8).map(|seed| {
-        let mut network = Network::new(seed).with_servers(7);
-        // Rooms without a leader in over 128 shards keep node 6 from confirming, so each round takes 15 s.
-        network.create_rooms(0, 600, 1000);
-        (0..6).for_each(|index| network.start_node(index));
-        network.restore_node(6);
-        network.run_for_ms(17_000);
-        let [.., other_owner] = find_owners(&mut network, "key");
-        for (side, duration_ms) in [(1, 7000), (0, 3000)] {
-            network.nodes[other_owner].side = side;
-            network.run_for_ms(duration_ms);
-        }
-        retry_after_failed_coordinator(&mut network)
-    });
-    assert!(room_counts.filter(|count| *count == 2).count() >= 3, "too few coordinators started two rooms");
-}
-
-#[test]
-fn a_binding_cached_by_a_search_outlives_all_owners_and_replicas() {
+fn a_key_outlives_all_replicas_of_its_room() {
     for survivor in 0..9 {
         let mut network = Network::new(0).with_servers(9);
         (0..9).for_each(|index| network.start_node(index));
-        // No owner is established yet, so all nodes accept the binding.
         let room_id = network.create_room(0, Some("key")).unwrap().room_id;
         network.run_for_ms(1000);
         (0..9).filter(|index| *index != survivor).for_each(|index| network.start_node(index));

@@ -77,7 +77,7 @@ impl Execution {
         successful_keys
     }
 
-    /// The steps are shorter than an owner's lease.
+    /// Advances the clocks in steps that no node takes for a stall of its own.
     fn skip_seconds(&mut self, duration_s: u64) {
         for _ in 0..duration_s {
             self.network.now_us += 990_000;
@@ -104,9 +104,7 @@ fn check_outage(server_count: usize, missing_mask: u32, event: Event) {
     }
     missing.iter().for_each(|index| execution.network.nodes[*index].side = 0);
     execution.network.run_for_ms(12_000);
-    // An interrupted attempt can leave a key undecidable.
-    let expected_keys = BTreeSet::from_iter(execution.room_ids.keys().copied().chain(KEY_COUNT..2 * KEY_COUNT));
-    assert!(execution.request_keys(&others, 2 * KEY_COUNT).is_superset(&expected_keys), "{}", execution.description);
+    assert_eq!(execution.request_keys(&others, 2 * KEY_COUNT).len(), 2 * KEY_COUNT, "{}", execution.description);
 }
 
 fn check_outages(server_counts: &[usize], event: Event) {

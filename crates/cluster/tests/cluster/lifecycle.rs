@@ -8,14 +8,21 @@ use crate::harness::{Network, build_create_request};
 
 const UNKNOWN_ROOM: ApiRequest = ApiRequest::InspectRoom { room_id: RoomId(7) };
 
+/// Does the replica manager's part of a drain, and returns whether the node may exit.
+pub fn poll_drain(network: &mut Network, index: usize) -> bool {
+    network.call_node(index, |cluster, _, _| {
+        let is_drained =
+            cluster.is_archive_handed_over() && cluster.is_directory_handed_over() && !cluster.is_needed_by_registry();
+        cluster.set_drained(is_drained);
+        is_drained && cluster.may_exit()
+    })
+}
+
 pub fn drain_nodes(network: &mut Network, indices: &[usize]) {
     indices.iter().for_each(|index| network.call_node(*index, |cluster, _, _| cluster.begin_drain()));
-    let is_handed_over = |network: &mut Network, index| {
-        network.call_node(index, |cluster, _, _| cluster.is_archive_handed_over() && cluster.is_directory_handed_over())
-    };
     for _ in 0..60 {
         network.run_for_ms(500);
-        if indices.iter().all(|index| is_handed_over(network, *index)) {
+        if indices.iter().filter(|index| !poll_drain(network, **index)).count() == 0 {
             return exit_nodes(network, indices);
         }
     }
@@ -104,7 +111,7 @@ fn servers_that_are_low_on_disk_space_remember_new_members() {
     (0..6).for_each(|index| network.stop_node(index));
     (0..3).for_each(|index| network.start_node(index));
     network.run_for_ms(2000);
-    assert_ne!(network.call_api(0, UNKNOWN_ROOM), NOT_FOUND);
+    assert_eq!(network.call_node(0, |cluster, _, _| cluster.iter_known_members().count()), 6);
 }
 
 #[test]
@@ -161,7 +168,10 @@ fn an_earlier_handover_does_not_cover_the_failure_of_a_later_run() {
     network.run_for_ms(80_000);
     (0..5).for_each(|index| network.start_node(index));
     network.run_for_ms(15_000);
-    (0..5).for_each(|index| assert_ne!(network.call_api(index, UNKNOWN_ROOM), NOT_FOUND, "node {index}"));
+    let node_id = network.nodes[5].member.id.node_id;
+    (0..5).for_each(|index| {
+        assert!(!network.call_node(index, |cluster, _, _| cluster.has_node_departed(node_id)), "node {index}")
+    });
     network.start_node_with_empty_disk(5);
     network.run_for_ms(2000);
     drain_nodes(&mut network, &[5]);
@@ -183,7 +193,7 @@ fn two_servers_that_restart_together_remember_the_third() {
             network.run_for_ms(1000);
             assert!(network.call_node(0, |cluster, _, _| cluster.is_ready()));
             network.create_room(1, Some(&format!("key {restart_index}"))).unwrap();
-            assert_eq!(network.call_api(0, UNKNOWN_ROOM) == NOT_FOUND, is_drained);
+            assert_eq!(network.call_api(0, UNKNOWN_ROOM), NOT_FOUND);
         }
     }
 }
@@ -209,10 +219,9 @@ fn a_minority_that_restarts_alone_does_not_become_ready_by_waiting() {
     (0..2).for_each(|index| network.start_node(index));
     network.run_for_ms(700_000);
     assert!(!network.call_node(0, |cluster, _, _| cluster.is_ready()));
-    assert!(network.call_node(0, |cluster, _, _| cluster.find_unheard_server()).is_some());
+    assert!(network.call_node(0, |cluster, _, _| !cluster.has_discovered_most_servers()));
     assert!(network.create_room(0, None).is_err());
-    // The operator's confirmation that the others are gone for good.
-    network.start_node(0);
+    crate::registry::recover_registry(&mut network, 0, &[2, 3, 4, 5]).unwrap();
     network.run_for_ms(3000);
     assert!(network.call_node(0, |cluster, _, _| cluster.is_ready()));
 }
@@ -240,6 +249,9 @@ fn a_drain_that_leaves_one_server_is_a_handover() {
         let room_ids = create_ended_rooms(&mut network, 10);
         groups.iter().for_each(|indices| drain_nodes(&mut network, indices));
         let mut network = network.with_servers(2);
+        // No other server could take their votes.
+        crate::registry::recover_registry(&mut network, 0, &[1, 2]).unwrap();
+        network.run_for_ms(2000);
         assert_api_complete(&mut network, [0, 3, 4]);
         assert_eq!(count_unavailable_answers(&mut network, 3, &room_ids), 0);
     }
@@ -249,13 +261,14 @@ fn a_drain_that_leaves_one_server_is_a_handover() {
 fn a_power_loss_right_after_a_scale_in_keeps_the_handover() {
     let mut network = Network::new(92).with_servers(5);
     (3..5).for_each(|index| network.call_node(index, |cluster, _, _| cluster.begin_drain()));
-    network.run_for_ms(500);
+    // A drain that lowers the number of voters takes 2 s longer.
+    network.run_for_ms(2500);
     for index in 3..5 {
         let start_us = network.now_us;
-        network.call_node(index, |cluster, now_us, host| cluster.leave(now_us, host, true));
-        while network.call_node(index, |cluster, now_us, _| cluster.is_awaiting_handover_receipt(now_us)) {
+        while !poll_drain(&mut network, index) {
             network.run_for_ms(1);
         }
+        network.call_node(index, |cluster, now_us, host| cluster.leave(now_us, host, true));
         assert!(network.now_us < start_us + 300_000, "the exit was delayed by {} us", network.now_us - start_us);
         network.stop_node(index);
     }
@@ -264,16 +277,18 @@ fn a_power_loss_right_after_a_scale_in_keeps_the_handover() {
     (0..3).for_each(|index| network.restore_node(index));
     network.run_for_ms(20_000);
     assert!(is_api_complete(&mut network, 0), "the drained server is still awaited");
+    let drained_id = network.nodes[4].member.id.node_id;
+    assert!(network.call_node(0, |cluster, _, _| cluster.has_node_departed(drained_id)));
 }
 
 #[test]
-fn an_empty_server_with_fewer_threads_ends_the_wait_for_a_lost_one() {
+fn the_api_is_complete_beside_a_lost_server_and_its_replacement_with_fewer_threads() {
     let mut network = Network::new(93).with_servers(3);
     network.add_server(0, 3);
     network.run_for_ms(5000);
     (3..6).for_each(|index| network.stop_node(index));
     network.run_for_ms(80_000);
-    assert!(!is_api_complete(&mut network, 0));
+    assert_api_complete(&mut network, 0..3);
     network.config.thread_count = 1;
     network.start_node_with_empty_disk(3);
     network.run_for_ms(10_000);
@@ -281,8 +296,8 @@ fn an_empty_server_with_fewer_threads_ends_the_wait_for_a_lost_one() {
 }
 
 #[test]
-fn a_node_starts_although_its_member_file_or_its_voter_file_is_unreadable() {
-    for path in ["/replays/members", "/replays/voters"] {
+fn a_node_starts_although_its_peer_file_or_the_wal_of_its_registry_is_unreadable() {
+    for path in ["/replays/peers", "/registry/00000000000000000001.wal"] {
         let mut network = Network::new(93).with_servers(3);
         let room_id = network.create_room(0, Some("key")).unwrap().room_id;
         network.nodes[1].disk.set_unreadable_offset(path.as_ref(), Some(0));
@@ -304,8 +319,10 @@ fn a_replacement_with_fewer_threads_that_drains_at_once_hands_over_for_all_of_th
         network.run_for_ms(30_000);
         network.config.thread_count = 4;
         (3..7).for_each(|index| network.start_node_with_empty_disk(index));
-        let is_ready = |cluster: &mut Cluster, _, _: &mut dyn Host| cluster.is_ready() && !cluster.is_catching_up();
+        let is_ready = |cluster: &mut Cluster, _, _: &mut dyn Host| cluster.is_ready();
+        let deadline_us = network.now_us + 60_000_000;
         while !(3..7).all(|index| network.call_node(index, is_ready)) {
+            assert!(network.now_us < deadline_us, "the replacement is not ready after 60 s, with seed {seed}");
             network.run_for_ms(10);
         }
         (3..7).for_each(|index| network.call_node(index, |cluster, _, _| cluster.begin_drain()));

@@ -1,4 +1,4 @@
-//! Keys and rooms whose every holder is out of reach, and the limits of the wait for them.
+//! Keys and rooms whose every holder is out of reach.
 
 use framelog_cluster::{ApiError, ApiRequest};
 use framelog_protocol::RoomId;
@@ -6,7 +6,6 @@ use framelog_protocol::RoomId;
 use crate::denials::skip_minutes;
 use crate::handover::NOT_FOUND;
 use crate::harness::{Network, build_create_request, get_node_index, unwrap_creation};
-use crate::lifecycle::{drain_nodes, is_api_complete};
 
 /// Creates a room and stops all servers. Returns the room, its holders, and the others, which run again.
 fn restart_all_but_holders(network: &mut Network) -> (RoomId, [usize; 3], Vec<usize>) {
@@ -168,20 +167,15 @@ fn assert_new_keys_are_bound(network: &mut Network) {
 #[test]
 fn a_key_outlasts_a_long_outage_of_all_its_holders() {
     let mut network = Network::new(5).with_servers(9);
-    let (room_id, mut holders, others) = restart_all_but_holders(&mut network);
-    assert_key_is_kept(&mut network, others[0], room_id, 120_000);
-    let error = network.create_room(others[0], Some("other key")).unwrap_err().to_string();
-    holders.sort_unstable();
-    assert!(error.contains(&holders.map(|index| index.to_string()).join(", ")), "{error}");
-    network.create_room(others[0], None).unwrap();
-    // A restart does not prolong the wait for the rooms to expire.
-    network.now_us += 3 * 3600 * 1_000_000;
-    network.run_for_ms(20_000);
-    others.iter().for_each(|index| network.restore_node(*index));
-    assert_key_is_kept(&mut network, others[0], room_id, 20_000);
-    network.now_us += 145 * 60 * 1_000_000;
-    network.run_for_ms(20_000);
-    network.create_room(others[0], Some("other key")).unwrap();
+    let (room_id, _, others) = restart_all_but_holders(&mut network);
+    for outage_h in [0, 6] {
+        network.now_us += outage_h * 3600 * 1_000_000;
+        network.run_for_ms(20_000);
+        others.iter().for_each(|index| network.restore_node(*index));
+        network.run_for_ms(5000);
+        assert_eq!(network.create_room(others[0], Some("key")).map(|room| room.room_id), Ok(room_id));
+        network.create_room(others[0], Some(&format!("key {outage_h}"))).unwrap();
+    }
 }
 
 /// Nodes 5 and 6 are the minority.
@@ -203,18 +197,10 @@ fn add_servers_to_minority(network: &mut Network) {
 }
 
 #[test]
-fn a_minority_creates_rooms_for_30_minutes_and_again_once_enough_lost_ids_run() {
+fn a_minority_creates_no_room_and_names_the_servers_and_the_command_that_it_needs() {
     let mut network = partition_for_25_minutes();
-    network.create_room(6, None).unwrap();
-    skip_minutes(&mut network, 5);
     let error = network.create_room(6, None).unwrap_err().to_string();
-    assert!(error.contains("0, 1, 2"), "{error}");
-    for index in 0..2 {
-        network.nodes[index].side = 1;
-        network.start_node_with_empty_disk(index);
-    }
-    network.run_for_ms(10_000);
-    network.create_room(6, None).unwrap();
+    assert!(error.contains("needs servers 0,") && error.contains("framelog recover --lost-servers"), "{error}");
 }
 
 #[test]
@@ -225,17 +211,6 @@ fn a_minority_that_outgrows_the_majority_makes_no_second_room() {
     network.run_for_ms(10_000);
     let room_id = network.create_room(0, Some("key")).unwrap().room_id;
     assert_key_is_kept(&mut network, 6, room_id, 1000);
-}
-
-#[test]
-fn a_room_behind_a_partition_of_seven_hours_is_not_denied() {
-    let mut network = partition_for_25_minutes();
-    let room_id = network.create_room(6, None).unwrap().room_id;
-    skip_minutes(&mut network, 5 * 60 + 25);
-    assert!(!is_api_complete(&mut network, 0), "the room can still be retained");
-    skip_minutes(&mut network, 70);
-    assert_ne!(network.call_api(0, ApiRequest::InspectRoom { room_id }), NOT_FOUND, "an unreachable room was denied");
-    assert_eq!(network.call_api(0, ApiRequest::InspectRoom { room_id: RoomId(7) }), NOT_FOUND);
 }
 
 /// Until the third server returns, the other two see the same whether or not it has bound a key with one of them.
@@ -262,26 +237,7 @@ fn restarted_servers_await_a_silent_one_for_10_seconds_because_a_disk_may_be_old
 }
 
 #[test]
-fn a_departure_long_after_a_mass_failure_makes_no_minority() {
-    for is_drained in [false, true] {
-        let mut network = Network::new(13).with_servers(7);
-        (0..3).for_each(|index| network.stop_node(index));
-        network.run_for_ms(20_000);
-        skip_minutes(&mut network, 40);
-        if is_drained {
-            drain_nodes(&mut network, &[3])
-        } else {
-            network.stop_node(3)
-        }
-        network.run_for_ms(20_000);
-        network.create_room(6, None).unwrap();
-        skip_minutes(&mut network, 30);
-        network.create_room(6, None).unwrap();
-    }
-}
-
-#[test]
-fn servers_that_join_or_restart_in_a_minority_create_no_room_after_its_30_minutes() {
+fn servers_that_join_or_restart_in_a_minority_create_no_room() {
     let mut network = partition_for_25_minutes();
     add_servers_to_minority(&mut network);
     (5..11).for_each(|index| network.restore_node(index));
@@ -290,7 +246,7 @@ fn servers_that_join_or_restart_in_a_minority_create_no_room_after_its_30_minute
     add_servers_to_minority(&mut network);
     for index in 5..15 {
         let error = network.create_room(index, None).unwrap_err().to_string();
-        assert!(error.contains("most servers are missing"), "node {index}: {error}");
+        assert!(error.contains("the registry has no leader"), "node {index}: {error}");
     }
 }
 

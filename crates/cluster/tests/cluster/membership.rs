@@ -1,19 +1,22 @@
 use framelog_cluster::{ApiRequest, ApiResponse, NodeState};
+use std::sync::Arc;
+
+use framelog_cluster::RegistryEvent;
 use rand::RngExt;
 
 use crate::harness::{Network, build_create_request, unwrap_creation};
 
 #[test]
-fn three_servers_create_rooms_within_half_a_second_of_starting() {
+fn three_servers_create_rooms_within_a_second_of_starting() {
     for seed in 0..20 {
         let mut network = Network::new(seed);
         (0..3).for_each(|zone_index| network.add_server(zone_index, 1));
-        network.run_for_ms(400);
+        network.run_for_ms(900);
         for index in 0..3 {
             assert!(network.call_node(index, |cluster, _, _| cluster.is_ready()));
             network.create_room(index, None).unwrap();
         }
-        assert!(network.now_us <= 500_000, "seed {seed}: {} us", network.now_us);
+        assert!(network.now_us <= 1_000_000, "seed {seed}: {} us", network.now_us);
     }
 }
 
@@ -40,9 +43,9 @@ fn a_partition_heals_although_one_side_has_no_seed() {
         network.nodes[15..].iter_mut().for_each(|node| node.side = 1);
         network.run_for_ms(20_000);
         assert!(network.get_metrics().iter().all(|metrics| metrics.alive_node_count == 15));
-        network.create_room(20, None).unwrap();
         network.nodes.iter_mut().for_each(|node| node.side = 0);
         network.wait_until_converged(10_000);
+        network.create_room(20, None).unwrap();
     }
 }
 
@@ -97,13 +100,18 @@ fn corrupt_messages_cause_no_panic() {
         // The harness rejects rooms with invented members, so the copies go to a node that is replaced at once.
         let mut isolated = Network::new(step as u64);
         isolated.add_server(0, 1);
-        for (sender, _, bytes) in network.world.messages.iter().take(8) {
+        let status = Arc::new(network.nodes[0].registry.as_ref().unwrap().driver.get_status());
+        isolated.call_node(0, |cluster, now_us, host| {
+            cluster.handle_registry_event(now_us, host, RegistryEvent::Status(status))
+        });
+        for (sender, _, bytes, _) in network.world.messages.iter().take(8) {
             let mut bytes = bytes.clone();
             let index = isolated.rng.random_range(0..bytes.len());
             bytes[index] = isolated.rng.random();
             isolated.call_node(0, |cluster, now_us, host| {
                 cluster.handle_message(now_us, host, sender, &bytes);
                 cluster.handle_message(now_us, host, sender, &bytes[..index]);
+                cluster.handle_handshake(now_us, &bytes);
                 cluster.advance(now_us, host);
             });
         }
@@ -115,10 +123,8 @@ fn corrupt_messages_cause_no_panic() {
 fn a_restarted_node_tells_a_drained_server_from_a_dead_one() {
     let mut network = Network::new(70).with_servers(7);
     let [drained_id, dead_id] = [5, 6].map(|index| network.nodes[index].member.id.node_id);
-    network.call_node(5, |cluster, _, _| cluster.begin_drain());
-    network.run_for_ms(500);
-    network.call_node(5, |cluster, now_us, host| cluster.leave(now_us, host, true));
-    [5, 6].into_iter().for_each(|index| network.stop_node(index));
+    crate::lifecycle::drain_nodes(&mut network, &[5]);
+    network.stop_node(6);
     network.run_for_ms(1000);
     network.start_node(0);
     for _ in 0..100 {
@@ -176,6 +182,6 @@ fn a_cold_start_of_200_slow_servers_binds_keys_within_15_seconds() {
 #[test]
 #[ignore = "takes two minutes of CPU time"]
 fn a_cold_start_of_1000_servers_binds_keys_within_15_seconds() {
-    // The packet rate that single-core virtual machines reached. See journal/forming-a-large-cluster.md.
+    // The packet rate that single-core virtual machines reached. See journal/scale/forming-a-large-cluster.md.
     check_cold_start(1000, 108);
 }

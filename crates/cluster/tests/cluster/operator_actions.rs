@@ -187,8 +187,10 @@ impl Run {
 fn run_seed(seed: u64) {
     let mut network = Network::new(seed);
     let build_address = |index| std::net::SocketAddr::from(([127, 0, 0, 1], 10_000 + index as u16));
+    // A founding needs every seed.
+    network.config.seed_addresses = (0..3 + seed as usize % 6).map(build_address).collect();
+    let mut network = network.with_servers(3 + seed as usize % 6);
     network.config.seed_addresses = (0..MAX_SERVER_COUNT).map(build_address).collect();
-    let network = network.with_servers(3 + seed as usize % 6);
     let mut run =
         Run { network, removed_servers: BTreeSet::new(), rooms: Vec::new(), description: format!("seed {seed}") };
     for _ in 0..ACTION_COUNT {

@@ -2,18 +2,23 @@
 
 use std::collections::BTreeSet;
 
-use framelog_cluster::{ApiRequest, ApiResponse, FeedCursor, ResultPage, RoomPage, RoomPhase};
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse, FeedCursor, ResultPage, RoomPage, RoomPhase};
 use framelog_fs::{MemoryFileSystem, create_directories, read_file, write_file_atomically};
 use framelog_protocol::RoomId;
 
 use crate::handover::keep_one_uncommitted_replica;
 use crate::harness::{Network, build_create_request, get_node_index};
 
+mod extra_rooms;
+mod lost_rooms;
+mod retention;
+
 #[derive(Default)]
 struct FeedReader {
     cursor: Option<FeedCursor>,
     /// With repetitions.
     room_ids: Vec<RoomId>,
+    lost_room_ids: Vec<RoomId>,
     has_had_gap: bool,
 }
 
@@ -22,7 +27,8 @@ impl FeedReader {
     fn store_page(&mut self, response: ApiResponse) -> ResultPage {
         let ApiResponse::Results(page) = response else { panic!("unexpected response {response:?}") };
         self.room_ids.extend(page.rooms.iter().map(|room| room.room_id));
-        self.cursor = FeedCursor::decode(&page.cursor.encode());
+        self.lost_room_ids.extend(&page.lost_room_ids);
+        self.cursor = FeedCursor::decode(&page.cursor.encode(), 0);
         self.has_had_gap |= page.has_gap;
         page
     }
@@ -36,7 +42,7 @@ impl FeedReader {
     fn read_pages(&mut self, network: &mut Network, index: usize, limit: usize) -> ResultPage {
         loop {
             let page = self.read_page(network, index, limit);
-            assert!(page.rooms.len() <= limit);
+            assert!(page.rooms.len() + page.lost_room_ids.len() <= limit);
             if !page.has_more {
                 return page;
             }
@@ -115,33 +121,100 @@ fn an_old_cursor_gets_every_result_after_all_disks_were_replaced() {
 }
 
 #[test]
-fn a_position_in_an_earlier_run_skips_no_new_result() {
+fn the_feed_restarts_with_a_gap_after_all_disks_were_emptied() {
     let (mut network, mut reader) = (Network::new(88).with_servers(3), FeedReader::default());
-    for _ in 0..2 {
+    for has_gap in [false, true] {
         let room_ids = create_rooms(&mut network, 5, true);
         reader.read_pages(&mut network, 0, 100);
-        assert_eq!(reader.take_sorted_room_ids(), room_ids);
+        assert_eq!((reader.take_sorted_room_ids(), reader.has_had_gap), (room_ids, has_gap));
         (0..3).for_each(|index| network.start_node_with_empty_disk(index));
-        network.run_for_ms(3000);
+        network.run_for_ms(5000);
+    }
+}
+
+/// Returns the ended rooms whose holders are those of the first of `room_ids`, and the indices of those holders.
+fn find_rooms_of_one_copyset(network: &Network, room_ids: &[RoomId]) -> (Vec<RoomId>, BTreeSet<usize>) {
+    let get_indices =
+        |room_id| BTreeSet::from(network.world.rooms[room_id].members.map(|member| get_node_index(&member)));
+    let indices = get_indices(&room_ids[0]);
+    (room_ids.iter().filter(|room_id| get_indices(room_id) == indices).copied().collect(), indices)
+}
+
+#[test]
+fn results_behind_a_partition_are_deferred_and_delay_no_others() {
+    for limit in [1, 1000] {
+        let (mut network, mut reader) = (Network::new(82).with_servers(12), FeedReader::default());
+        let room_ids = create_rooms(&mut network, 300, true);
+        let (hidden_room_ids, indices) = find_rooms_of_one_copyset(&network, &room_ids);
+        let index = (0..12).find(|index| !indices.contains(index)).unwrap();
+        indices.iter().for_each(|index| network.nodes[*index].side = 1);
+        for duration_ms in [5000, 90_000] {
+            network.run_for_ms(duration_ms);
+            assert!(!reader.read_pages(&mut network, index, limit).is_complete);
+            assert_eq!(reader.room_ids.len(), room_ids.len() - hidden_room_ids.len());
+            let listing = list_rooms(&mut network, index, None, 1000);
+            assert!(listing.is_complete && listing.rooms.iter().map(|room| room.0).eq(room_ids.iter().copied()));
+        }
+        indices.iter().for_each(|index| network.nodes[*index].side = 0);
+        network.run_for_ms(10_000);
+        assert!(reader.read_pages(&mut network, index, limit).is_complete && !reader.has_had_gap);
+        assert_eq!(reader.take_sorted_room_ids(), room_ids);
     }
 }
 
 #[test]
-fn no_page_is_complete_while_a_partition_hides_rooms() {
-    let (mut network, mut reader) = (Network::new(82).with_servers(7), FeedReader::default());
-    (0..2).for_each(|index| network.nodes[index].side = 1);
-    network.run_for_ms(8000);
+fn a_result_that_expires_on_unreachable_servers_is_a_gap() {
+    let (mut network, mut reader) = (start_servers_with_short_retention(82, 12), FeedReader::default());
     let room_ids = create_rooms(&mut network, 1, true);
-    for duration_ms in [0, 90_000] {
-        network.run_for_ms(duration_ms);
-        assert!(!reader.read_pages(&mut network, 6, 10).is_complete && reader.room_ids.is_empty());
-        assert!(!list_rooms(&mut network, 6, None, 10).is_complete);
+    network.run_for_ms(100);
+    let (_, indices) = find_rooms_of_one_copyset(&network, &room_ids);
+    let index = (0..12).find(|index| !indices.contains(index)).unwrap();
+    indices.iter().for_each(|index| network.nodes[*index].side = 1);
+    for _ in 0..10 {
+        network.run_for_ms(5000);
+        assert!(!reader.read_pages(&mut network, index, 10).is_complete && !reader.has_had_gap);
     }
-    (0..2).for_each(|index| network.nodes[index].side = 0);
-    network.run_for_ms(10_000);
-    assert!(reader.read_pages(&mut network, 6, 10).is_complete);
-    assert_eq!(reader.room_ids, room_ids);
-    assert!(list_rooms(&mut network, 6, None, 10).is_complete);
+    network.run_for_ms(15_000);
+    assert!(reader.read_pages(&mut network, index, 10).is_complete && reader.room_ids.is_empty());
+    assert!(reader.has_had_gap, "no page has has_gap");
+}
+
+#[test]
+fn the_listing_and_the_feed_are_complete_after_the_death_of_any_of_twelve_servers() {
+    for dead_index in 0..12 {
+        let (mut network, index) = (Network::new(103).with_servers(12), (dead_index + 1) % 12);
+        let (ended_ids, live_ids) = (create_rooms(&mut network, 30, true), create_rooms(&mut network, 30, false));
+        network.stop_node(dead_index);
+        for duration_ms in [0, 20_000] {
+            network.run_for_ms(duration_ms);
+            let (listing, mut reader) = (list_rooms(&mut network, index, None, 1000), FeedReader::default());
+            let expected_ids = BTreeSet::from_iter(ended_ids.iter().chain(&live_ids));
+            assert!(listing.is_complete && listing.rooms.iter().map(|room| &room.0).eq(expected_ids));
+            assert!(reader.read_pages(&mut network, index, 1000).is_complete);
+            assert_eq!(reader.take_sorted_room_ids(), ended_ids);
+        }
+    }
+}
+
+#[test]
+fn rooms_that_end_while_the_group_is_stopped_reach_the_feed_after_any_outage() {
+    let (mut network, mut reader) = (start_servers_with_short_retention(104, 5), FeedReader::default());
+    reader.read_pages(&mut network, 0, 10);
+    let room_ids = create_rooms(&mut network, 250, false);
+    network.nodes.iter_mut().for_each(|node| node.registry = None);
+    for &room_id in &room_ids {
+        assert!(matches!(network.call_api(0, ApiRequest::EndRoom { room_id }), ApiResponse::Room(_)));
+    }
+    // The outage exceeds the retention and the life of a publication, and the restart loses every pending report.
+    network.run_for_ms(200_000);
+    let request = ApiRequest::InspectRoom { room_id: room_ids[0] };
+    assert!(matches!(network.call_api(0, request), ApiResponse::Room(_)));
+    (0..5).for_each(|index| network.start_node(index));
+    network.run_for_ms(5000);
+    assert!(reader.read_pages(&mut network, 0, 1000).is_complete && !reader.has_had_gap);
+    assert_eq!(reader.take_sorted_room_ids(), room_ids);
+    network.run_for_ms(65_000);
+    assert!(network.get_metrics().iter().all(|metrics| metrics.archived_room_count == 0));
 }
 
 #[test]
@@ -202,7 +275,7 @@ fn results_that_expire_before_the_first_read_are_no_gap_if_a_server_misses_that_
     network.run_for_ms(70_000);
     let room_ids = create_rooms(&mut network, 5, true);
     network.nodes[2].is_paused = true;
-    assert!(!reader.read_pages(&mut network, 0, 10).is_complete);
+    assert!(reader.read_pages(&mut network, 0, 10).is_complete);
     network.nodes[2].is_paused = false;
     network.run_for_ms(1000);
     assert!(reader.read_pages(&mut network, 0, 10).is_complete);
@@ -211,41 +284,29 @@ fn results_that_expire_before_the_first_read_are_no_gap_if_a_server_misses_that_
 }
 
 #[test]
-fn a_result_that_expires_behind_a_younger_one_is_a_gap() {
-    assert_gap_behind_younger_results([10, 30], 0);
-}
-
-#[test]
-fn a_page_that_ends_before_an_expired_result_does_not_hide_the_gap() {
-    assert_gap_behind_younger_results([2, 100], 1);
-}
-
-/// After the expiry, the reader requests `short_page_count` pages of one result before it reads the rest.
-fn assert_gap_behind_younger_results([old_count, young_count]: [usize; 2], short_page_count: usize) {
+fn results_that_expire_before_younger_ones_are_a_gap_in_the_page_that_passes_them() {
     let (mut network, mut reader) = (start_servers_with_short_retention(90, 3), FeedReader::default());
-    // Records are copied in the order of their ids, so some older ones follow younger ones.
-    let old_room_ids = create_rooms(&mut network, old_count, true);
+    let old_room_ids = create_rooms(&mut network, 10, true);
     network.run_for_ms(30_000);
-    create_rooms(&mut network, young_count, true);
+    create_rooms(&mut network, 30, true);
     network.run_for_ms(2000);
     deploy_with_empty_disks(&mut network);
     reader.read_page(&mut network, 0, 1);
     network.run_for_ms(25_000);
-    assert!((0..short_page_count).all(|_| !reader.read_page(&mut network, 0, 1).has_gap));
-    reader.read_pages(&mut network, 0, 100);
-    assert!(old_room_ids.iter().any(|room_id| !reader.room_ids.contains(room_id)) && reader.has_had_gap);
+    assert!(!reader.has_had_gap && reader.read_page(&mut network, 0, 1).has_gap);
+    assert!(!reader.read_pages(&mut network, 0, 100).has_gap);
+    assert_eq!(old_room_ids.iter().filter(|room_id| reader.room_ids.contains(room_id)).count(), 1);
+    assert_eq!(reader.room_ids.len(), 31);
 }
 
 #[test]
 fn a_gap_is_reported_after_every_server_that_had_the_result_has_restarted() {
-    // With five servers, some run outlasts the outage, and the wall clock does not matter.
-    for (server_count, wall_clock_step_ms) in [(3, 0), (5, 0), (5, -75_000), (5, 7_200_000)] {
+    for server_count in [3, 5] {
         let mut network = start_servers_with_short_retention(91, server_count);
         let [mut polling, mut absent] = [(); 2].map(|()| FeedReader::default());
         absent.read_pages(&mut network, 0, 10);
         let room_ids = create_rooms(&mut network, 1, true);
         let holder_indices = network.world.rooms[&room_ids[0]].members.map(|member| get_node_index(&member));
-        network.config.clock_origin_unix_ms += wall_clock_step_ms;
         for elapsed_s in 0..75 {
             if let Some(index) = [63, 66, 69].iter().position(|restart_s| *restart_s == elapsed_s) {
                 network.start_node_with_empty_disk(holder_indices[index]);
@@ -256,178 +317,6 @@ fn a_gap_is_reported_after_every_server_that_had_the_result_has_restarted() {
         assert!(!polling.has_had_gap && polling.room_ids == room_ids);
         assert_eq!([(); 2].map(|()| absent.read_pages(&mut network, 0, 10).has_gap), [true, false]);
     }
-}
-
-/// Returns `cursor` as a server of `c8de75d` writes it: with only its positions.
-fn convert_to_c8de75d(cursor: &FeedCursor) -> FeedCursor {
-    let fields: (u8, Vec<([u8; 8], u64)>) = postcard::from_bytes(&cursor.encode()).unwrap();
-    let mut bytes = postcard::to_stdvec(&fields).unwrap();
-    bytes.extend(xxhash_rust::xxh3::xxh3_64(&bytes).to_le_bytes());
-    FeedCursor::decode(&bytes).unwrap()
-}
-
-#[test]
-fn a_cursor_of_c8de75d_has_a_gap_after_a_deploy_unless_it_is_read_in_each_step() {
-    for server_count in [3, 6] {
-        let mut network = start_servers_with_short_retention(92, server_count);
-        let [mut polling, mut absent] = [(); 2].map(|()| FeedReader::default());
-        absent.read_pages(&mut network, 0, 10);
-        absent.cursor = absent.cursor.as_ref().map(convert_to_c8de75d);
-        let room_ids = create_rooms(&mut network, 4, true);
-        for zone_index in 0..3 {
-            polling.read_pages(&mut network, 0, 10);
-            polling.cursor = polling.cursor.as_ref().map(convert_to_c8de75d);
-            (zone_index..server_count).step_by(3).for_each(|index| network.start_node(index));
-            network.run_for_ms(5000);
-        }
-        polling.read_pages(&mut network, 0, 10);
-        assert!(!polling.has_had_gap && room_ids.iter().all(|room_id| polling.room_ids.contains(room_id)));
-        network.run_for_ms(70_000);
-        assert_eq!([(); 2].map(|()| absent.read_pages(&mut network, 0, 10).has_gap), [true, false]);
-        assert_eq!(absent.room_ids, []);
-    }
-}
-
-#[test]
-fn a_cursor_of_c8de75d_has_no_gap_after_servers_join_in_every_zone() {
-    let mut network = start_servers_with_short_retention(93, 3);
-    let mut reader = FeedReader::default();
-    reader.read_pages(&mut network, 0, 10);
-    reader.cursor = reader.cursor.as_ref().map(convert_to_c8de75d);
-    (0..3).for_each(|zone_index| network.add_server(zone_index, 1));
-    network.run_for_ms(5000);
-    reader.read_pages(&mut network, 0, 10);
-    assert!(!reader.has_had_gap);
-}
-
-#[test]
-fn a_gap_is_reported_after_a_full_restart_and_a_backward_clock_step() {
-    for has_disks in [false, true] {
-        let (mut network, mut reader) = (start_servers_with_short_retention(95, 3), FeedReader::default());
-        reader.read_pages(&mut network, 0, 10);
-        create_rooms(&mut network, 1, true);
-        network.run_for_ms(63_000);
-        network.config.clock_origin_unix_ms -= 72_000;
-        if has_disks {
-            (0..3).for_each(|index| network.start_node(index));
-            network.run_for_ms(9000);
-        } else {
-            deploy_with_empty_disks(&mut network);
-        }
-        assert!(reader.read_pages(&mut network, 0, 10).is_complete && reader.room_ids.is_empty());
-        assert!(reader.has_had_gap, "no page has has_gap");
-    }
-}
-
-#[test]
-fn a_jump_of_the_monotonic_clocks_before_a_power_loss_is_no_gap() {
-    let (mut network, mut reader) = (start_servers_with_short_retention(97, 3), FeedReader::default());
-    let room_ids = create_rooms(&mut network, 1, true);
-    network.run_for_ms(2000);
-    network.now_us += 25_000_000;
-    network.config.clock_origin_unix_ms -= 25_000;
-    reader.read_pages(&mut network, 0, 10);
-    for index in 0..3 {
-        network.stop_node(index);
-        network.nodes[index].disk.drop_unsynced_writes();
-        network.start_node(index);
-    }
-    network.run_for_ms(9000);
-    assert!(reader.read_pages(&mut network, 0, 10).is_complete && reader.room_ids.contains(&room_ids[0]));
-    assert!(!reader.has_had_gap);
-}
-
-#[test]
-fn a_wall_clock_that_was_ahead_at_one_start_is_no_gap_at_a_full_restart() {
-    let (mut network, mut reader) = (start_servers_with_short_retention(102, 12), FeedReader::default());
-    network.config.clock_origin_unix_ms += 7_200_000;
-    network.start_node(2);
-    network.config.clock_origin_unix_ms -= 7_200_000;
-    for elapsed_s in 0..25 {
-        if elapsed_s == 15 {
-            (0..12).for_each(|index| network.start_node(index));
-        }
-        network.run_for_ms(if elapsed_s == 15 { 5000 } else { 1000 });
-        reader.read_pages(&mut network, 0, 10);
-    }
-    assert!(!reader.has_had_gap);
-}
-
-#[test]
-fn a_gap_is_reported_if_servers_without_the_latest_feed_clock_restart_first() {
-    let (mut network, mut reader) = (start_servers_with_short_retention(98, 7), FeedReader::default());
-    reader.read_pages(&mut network, 0, 10);
-    let room_ids = create_rooms(&mut network, 1, true);
-    let holder_indices = network.world.rooms[&room_ids[0]].members.map(|member| get_node_index(&member));
-    let other_indices = Vec::from_iter((0..7).filter(|index| !holder_indices.contains(index)));
-    network.run_for_ms(63_000);
-    network.config.clock_origin_unix_ms -= 72_000;
-    (0..7).for_each(|index| network.stop_node(index));
-    for indices in [&other_indices[..], &holder_indices] {
-        indices.iter().for_each(|index| network.start_node(*index));
-        network.run_for_ms(9000);
-        reader.read_pages(&mut network, other_indices[0], 10);
-    }
-    assert!(reader.room_ids.is_empty());
-    assert!(reader.has_had_gap, "no page has has_gap");
-}
-
-#[test]
-fn a_feed_clock_reading_from_another_node_outlasts_a_full_restart() {
-    let (mut network, mut reader) = (start_servers_with_short_retention(99, 3), FeedReader::default());
-    reader.read_pages(&mut network, 0, 10);
-    create_rooms(&mut network, 1, true);
-    network.run_for_ms(63_000);
-    network.config.clock_origin_unix_ms -= 72_000;
-    deploy_with_empty_disks(&mut network);
-    (0..3).for_each(|index| network.start_node(index));
-    network.run_for_ms(9000);
-    assert!(reader.read_pages(&mut network, 0, 10).is_complete && reader.room_ids.is_empty());
-    assert!(reader.has_had_gap, "no page has has_gap");
-}
-
-#[test]
-fn a_retention_that_was_lower_during_an_outage_is_a_gap_only_for_that_reader() {
-    for has_disks in [true, false] {
-        let mut network = Network::new(101).with_servers(3);
-        let [mut polling, mut absent] = [(); 2].map(|()| FeedReader::default());
-        absent.read_pages(&mut network, 0, 10);
-        create_rooms(&mut network, 1, true);
-        for (retention_s, duration_s) in [(60, 75), (3600, 5)] {
-            network.config.replay_retention_s = retention_s;
-            for elapsed_s in 0..9 + duration_s {
-                match elapsed_s {
-                    0 | 3 | 6 if has_disks => network.start_node(elapsed_s / 3),
-                    0 | 3 | 6 => network.start_node_with_empty_disk(elapsed_s / 3),
-                    _ => _ = polling.read_pages(&mut network, 0, 10),
-                }
-                network.run_for_ms(1000);
-            }
-        }
-        assert!(!polling.has_had_gap && !polling.room_ids.is_empty());
-        assert_eq!([(); 2].map(|()| absent.read_pages(&mut network, 0, 10).has_gap), [true, false]);
-    }
-}
-
-#[test]
-fn a_result_that_expires_on_unreachable_servers_is_a_gap() {
-    let (mut network, mut reader) = (start_servers_with_short_retention(82, 7), FeedReader::default());
-    (0..2).for_each(|index| network.nodes[index].side = 1);
-    network.run_for_ms(8000);
-    create_rooms(&mut network, 1, true);
-    for _ in 0..15 {
-        assert!(!reader.read_pages(&mut network, 6, 10).is_complete);
-        network.run_for_ms(5000);
-    }
-    // A result can also expire between this gap and the return of the servers.
-    assert!(std::mem::take(&mut reader.has_had_gap));
-    for index in 0..2 {
-        network.start_node(index);
-        network.nodes[index].side = 0;
-    }
-    network.run_for_ms(15_000);
-    assert!(reader.read_pages(&mut network, 6, 10).is_complete && reader.room_ids.is_empty());
-    assert!(reader.has_had_gap, "no page has has_gap");
 }
 
 #[test]
@@ -467,25 +356,6 @@ fn a_replica_that_ends_during_the_download_of_its_record_is_no_gap() {
 }
 
 #[test]
-fn a_new_reader_gets_a_copy_that_has_outlived_its_origin() {
-    let mut network = start_servers_with_short_retention(93, 3);
-    FeedReader::default().read_pages(&mut network, 0, 10);
-    let room_ids = create_rooms(&mut network, 40, true);
-    network.run_for_ms(2000);
-    network.start_node_with_empty_disk(2);
-    network.run_for_ms(5000);
-    network.stop_node(2);
-    network.run_for_ms(15_000);
-    network.start_node(2);
-    network.run_for_ms(40_000);
-    for limit in [1, 15] {
-        let mut reader = FeedReader::default();
-        assert!(reader.read_pages(&mut network, 0, limit).is_complete);
-        assert_eq!(reader.take_sorted_room_ids(), room_ids);
-    }
-}
-
-#[test]
 fn no_page_is_complete_without_the_rooms_that_a_restored_backup_lacks() {
     let mut network = Network::new(94).with_servers(3);
     create_rooms(&mut network, 5, true);
@@ -502,11 +372,14 @@ fn no_page_is_complete_without_the_rooms_that_a_restored_backup_lacks() {
     for side in [1, 0] {
         network.nodes[0].side = side;
         for _ in 0..100 {
-            let mut reader = FeedReader::default();
-            let is_complete = reader.read_pages(&mut network, 0, 100).is_complete;
-            assert!(!is_complete || BTreeSet::from_iter(reader.room_ids).len() == 10);
-            let listing = list_rooms(&mut network, 0, None, 100);
-            assert!(!listing.is_complete || listing.rooms.len() == 10);
+            let listing = ApiRequest::ListRooms { previous_room_id: None, phase: None, limit: 100 };
+            for request in [ApiRequest::ReadResults { cursor: None, limit: 100 }, listing] {
+                match network.call_api(0, request) {
+                    ApiResponse::Results(page) => assert!(!page.is_complete || page.rooms.len() == 10),
+                    ApiResponse::Rooms(page) => assert!(!page.is_complete || page.rooms.len() == 10),
+                    response => assert!(matches!(response, ApiResponse::Error(ApiError::Unavailable { .. }))),
+                }
+            }
             network.run_for_ms(200);
         }
     }
@@ -544,7 +417,8 @@ fn a_listing_has_every_retained_room_while_others_expire() {
     network.run_for_ms(20_000);
     let retained_room_ids = create_rooms(&mut network, 30, true);
     network.run_for_ms(30_000);
-    for _ in 0..1500 {
+    let end_us = network.now_us + 20_000_000;
+    while network.now_us < end_us {
         let listing = list_rooms(&mut network, 0, None, 20);
         let is_listed = |room_id: &RoomId| listing.rooms.iter().any(|room| room.0 == *room_id);
         assert!(retained_room_ids.iter().all(is_listed), "{listing:?}");
@@ -565,7 +439,7 @@ fn a_room_without_a_leader_passes_every_filter() {
 }
 
 #[test]
-fn a_room_that_moves_to_nodes_that_have_answered_is_listed() {
+fn a_room_that_moves_during_a_request_is_listed() {
     let mut network = Network::new(86).with_servers(6);
     let room_id = create_rooms(&mut network, 1, false)[0];
     network.run_for_ms(500);
@@ -582,7 +456,7 @@ fn a_room_that_moves_to_nodes_that_have_answered_is_listed() {
     }
     network.blocked_links.clear();
     let page = unwrap_room_page(network.wait_for_response(request_id));
-    assert_eq!((page.rooms, page.is_complete), (vec![(room_id, None)], true));
+    assert_eq!((page.rooms, page.is_complete), (vec![(room_id, Some(RoomPhase::Waiting))], true));
 }
 
 /// Creates and ends 900 rooms a second. `reader` requests a page each second.
@@ -678,8 +552,7 @@ fn a_room_that_had_no_leader_during_a_drain_leaves_the_listing_of_running_rooms_
 }
 
 #[test]
-#[should_panic(expected = "an expired room is listed")]
-fn known_issue_a_server_that_drained_a_room_without_a_leader_does_not_list_it_after_its_expiry() {
+fn a_server_that_drained_a_room_without_a_leader_does_not_list_it_after_its_expiry() {
     let (mut network, _, [leader, drained]) = end_room_after_drain_without_leader();
     network.run_for_ms(75_000);
     assert_eq!(list_rooms(&mut network, leader, None, 10).rooms, []);

@@ -139,7 +139,8 @@ fn three_servers_create_rooms_with_one_down_but_not_with_two() {
     network.stop_node(1);
     assert!(matches!(network.create_room(0, None), Err(ApiError::Unavailable { .. })));
     network.run_for_ms(6000);
-    assert_eq!(network.create_room(0, None), Err(UnavailableReason::TooFewServers.into()));
+    let error = network.create_room(0, None).unwrap_err().to_string();
+    assert!(error.contains("needs servers 1,2"), "{error}");
 }
 
 #[test]
@@ -189,12 +190,25 @@ fn a_lost_zone_releases_the_reserve_even_if_it_has_under_a_third_of_the_peers() 
 }
 
 #[test]
+fn a_new_room_names_a_stopped_server_rather_than_a_drained_one() {
+    let mut network = Network::new(25).with_servers(12);
+    crate::lifecycle::drain_nodes(&mut network, &Vec::from_iter(3..12));
+    network.run_for_ms(5000);
+    network.stop_node(2);
+    network.run_for_ms(8000);
+    assert_eq!(network.create_rooms(0, 20, 20), 20);
+    let members = network.world.rooms.values().flat_map(|room| &room.members);
+    assert_eq!(BTreeSet::from_iter(members.map(get_node_index)), [0, 1, 2].into());
+}
+
+#[test]
 fn a_large_room_costs_more_capacity() {
     let mut network = Network::new(11);
     network.config.room_capacity = 120;
     let mut network = network.with_servers(3);
     let settings = SETTINGS.with_seat_count(16).with_tick_hz(120);
     let request = ApiRequest::CreateRoom {
+        players: Vec::new(),
         metadata: String::new(),
         settings,
         seat_groups: Vec::new(),
@@ -368,10 +382,10 @@ fn a_rolling_restart_of_three_servers_does_not_lower_admission() {
 }
 
 #[test]
-fn two_servers_of_one_zone_create_rooms_just_after_the_loss_of_both_other_zones() {
+fn two_servers_of_one_zone_create_rooms_after_a_recovery_from_the_loss_of_both_other_zones() {
     let mut network = Network::new(24).with_servers(4);
     [1, 2].into_iter().for_each(|index| network.stop_node(index));
-    network.run_for_ms(8000);
+    assert!(crate::registry::recover_registry(&mut network, 0, &[1, 2]).is_ok());
     assert_eq!(network.create_rooms(0, 20, 200), 20);
 }
 

@@ -46,8 +46,7 @@ fn a_key_finds_the_winner_if_a_crashed_leader_brings_its_first_room_back() {
 }
 
 #[test]
-#[should_panic(expected = "the key is refused")]
-fn known_issue_a_key_gets_a_room_after_a_power_loss_between_its_second_room_and_its_tokens() {
+fn a_key_gets_a_room_after_a_power_loss_between_its_second_room_and_its_tokens() {
     let mut network = Network::new(7).with_servers(3);
     network.is_commit_suspended = true;
     network.send_request(0, build_create_request(Some("key")));

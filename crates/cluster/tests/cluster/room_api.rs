@@ -103,6 +103,7 @@ fn every_server_inspects_locates_and_ends_any_room() {
 fn invalid_requests_name_the_field() {
     let mut network = Network::new(31).with_servers(3);
     let build_request = |settings, groups: &[u16], key: &str| ApiRequest::CreateRoom {
+        players: Vec::new(),
         metadata: String::new(),
         settings,
         seat_groups: groups.iter().copied().map(SeatSet).collect(),
@@ -166,8 +167,9 @@ fn a_replay_is_served_from_the_one_intact_copy() {
 #[test]
 fn a_replay_that_cannot_be_written_is_served_from_memory() {
     let mut network = Network::new(34).with_servers(3);
+    let room_id = network.create_room(0, None).unwrap().room_id;
     network.nodes.iter().for_each(|node| node.disk.set_capacity_bytes(0));
-    let room_id = create_ended_room(&mut network).room_id;
+    query_room(&mut network, 1, ApiRequest::EndRoom { room_id }).unwrap();
     assert_eq!(download_replay(&mut network, 2, room_id), Ok(build_replay(room_id)));
     assert!(network.get_metrics().iter().all(|metrics| metrics.archive_error_total == 1));
 }
@@ -179,6 +181,11 @@ fn only_the_leader_can_say_that_a_room_has_not_ended() {
     let [leader, follower, _] = network.world.rooms[&room_id].members.map(|member| get_node_index(&member));
     network.stop_node(leader);
     assert!(matches!(download_replay(&mut network, follower, room_id), Err(ApiError::Unavailable { .. })));
+    let error = download_replay(&mut network, follower, room_id).unwrap_err().to_string();
+    assert!(
+        error.contains(&format!("its servers {leader} are down")) && error.contains("framelog server forget"),
+        "{error}"
+    );
 }
 
 #[test]
@@ -224,7 +231,8 @@ fn every_token_names_a_port_that_stays_open_with_fewer_threads() {
     let first_ports = [0, 4, 8].map(|index| format!("{:?}", network.nodes[index].member.client_address));
     for _ in 0..20 {
         let room = network.create_room(0, None).unwrap();
-        let request = ApiRequest::CreateSeatToken { room_id: room.room_id, seat: 0, is_backfill: false };
+        let request =
+            ApiRequest::CreateSeatToken { room_id: room.room_id, seat: 0, is_backfill: false, players: Vec::new() };
         let ApiResponse::SeatToken { token, .. } = network.call_api(1, request) else { panic!("no seat token") };
         for token in [&room.tokens[0].token, &token] {
             assert!(first_ports.iter().any(|address| token.contains(address)), "{token}");

@@ -4,6 +4,7 @@ use framelog_cluster::ApiResponse;
 use rand::RngExt;
 
 use crate::harness::{Network, build_create_request};
+use crate::lifecycle::poll_drain;
 
 const STEP_MS: u64 = 10;
 
@@ -12,11 +13,11 @@ fn remove_servers(network: &mut Network, indices: &[usize], spread_ms: u64, mut 
     let mut drains = Vec::from_iter(indices.iter().map(|index| (*index, network.rng.random_range(0..=spread_ms))));
     for elapsed_ms in (0..30_000).step_by(STEP_MS as usize) {
         drains.retain(|&(index, start_ms)| {
-            let has_left = elapsed_ms >= start_ms
-                && network.call_node(index, |cluster, now_us, host| {
-                    cluster.begin_drain();
-                    cluster.is_directory_handed_over().then(|| cluster.leave(now_us, host, true)).is_some()
-                });
+            let has_left = elapsed_ms >= start_ms && {
+                network.call_node(index, |cluster, _, _| cluster.begin_drain());
+                poll_drain(network, index)
+            };
+            has_left.then(|| network.call_node(index, |cluster, now_us, host| cluster.leave(now_us, host, true)));
             has_left.then(|| network.stop_node(index)).is_none()
         });
         if drains.is_empty() {
@@ -79,7 +80,7 @@ fn a_crash_a_scale_out_a_deploy_and_a_scale_in_refuse_no_key() {
         for index in (1..12).filter(|index| *index != 5) {
             remove_servers(&mut network, &[index], 0, &mut run_step);
             network.start_node_with_empty_disk(index);
-            while !network.call_node(index, |cluster, _, _| cluster.is_ready() && !cluster.is_catching_up()) {
+            while !network.call_node(index, |cluster, _, _| cluster.is_ready()) {
                 run_step(&mut network);
             }
         }

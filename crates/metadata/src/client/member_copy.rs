@@ -31,10 +31,22 @@ impl MemberCopy {
         let table = self.replacement.as_mut().unwrap_or(&mut context.members);
         rows.iter().for_each(|row| table.insert_row(*row));
         if let Some(table) = self.replacement.take_if(|_| !page.has_more) {
-            context.members = table;
+            let previous = std::mem::replace(&mut context.members, table);
             context.write_member_table();
+            update_omitted_members(context, &previous);
         } else if self.replacement.is_none() && !rows.is_empty() {
             context.writer.write_record(&Record::MemberRows(rows));
+            update_omitted_members(context, &MemberTable::default());
         }
+    }
+}
+
+/// A sweep starts from one server's table, which may be older than `previous`.
+fn update_omitted_members(context: &mut Context, previous: &MemberTable) {
+    let stored_rows = &context.get_identity().omitted_members;
+    let rows = stored_rows.iter().chain(previous.iter_rows()).filter(|row| context.members.must_await(row));
+    let rows = Vec::from_iter(rows.copied());
+    if rows != *stored_rows {
+        context.update_identity(|identity| identity.omitted_members = rows);
     }
 }

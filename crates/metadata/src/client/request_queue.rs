@@ -58,9 +58,23 @@ impl RequestQueue {
         Some(pending.request)
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.pending.is_empty()
+    }
+
+    /// Returns whether a request with a deadline is unanswered.
+    pub fn has_caller(&self) -> bool {
+        self.has_deadline() || self.inflight.keys().any(|request_id| self.pending[request_id].deadline_us != NEVER_US)
+    }
+
     /// Returns whether a request with a deadline waits for a leader.
     pub fn has_deadline(&self) -> bool {
         self.unsent.first().is_some_and(|(deadline_us, _)| *deadline_us != NEVER_US)
+    }
+
+    pub fn has_overdue_request(&self) -> bool {
+        // The oldest is the likeliest, and this runs in every tick.
+        self.inflight.keys().next().is_some_and(|request_id| self.pending[request_id].attempt_count > 2)
     }
 
     /// For a new leader.
@@ -102,9 +116,9 @@ impl RequestQueue {
             pending.attempt_count += 1;
             requests.push((request_id, pending.request.clone()));
         }
-        let has_requests = !requests.is_empty();
+        let (has_requests, has_reported_rooms) = (!requests.is_empty(), context.get_identity().has_reported_rooms);
         for requests in pack_items(requests, count_encoded_bytes) {
-            context.send_message(leader_id, Message::Requests(requests));
+            context.send_message(leader_id, Message::Requests { has_reported_rooms, requests });
         }
         has_requests
     }

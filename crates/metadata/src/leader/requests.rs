@@ -9,6 +9,7 @@ use framelog_protocol::{BootId, ServerId};
 use crate::api::{MemberState, Request, RequestId, RequestResult, Response};
 use crate::codec::{count_encoded_bytes, pack_items};
 use crate::context::Context;
+use crate::members::SweepState;
 use crate::message::Message;
 use crate::registry::{BLOCK_ID_COUNT, BLOCK_LIFETIME_S, Command, CommandBatch, Outcome, Registry, get_room_id};
 use crate::replica::{Progress, Replica};
@@ -24,6 +25,7 @@ pub(super) struct Origin {
     pub server_id: ServerId,
     pub boot_id: BootId,
     pub request_id: RequestId,
+    pub has_reported_rooms: bool,
 }
 
 /// Who waits for a command. None has two commands in progress.
@@ -52,6 +54,10 @@ pub(super) struct Requests {
     logged_clock_us: u64,
     queries: Vec<(Origin, Request)>,
     reads: VecDeque<ReadBatch>,
+    /// Each waits for the next proposal, so that it shows the ends that the leader has received before it.
+    feed_queries: Vec<(Origin, Request)>,
+    /// Each with the index of that proposal, whose commit also confirms the leader.
+    feed_reads: VecDeque<(u64, (Origin, Request))>,
     read_count: u64,
     read_us: u64,
     results: BTreeMap<(ServerId, BootId), Vec<(RequestId, RequestResult)>>,
@@ -69,8 +75,12 @@ impl Requests {
         !self.id_numbers.is_empty()
     }
 
+    fn has_proposal(&self) -> bool {
+        !self.commands.is_empty() || !self.feed_queries.is_empty() || self.has_expired_rows
+    }
+
     pub fn get_deadline_us(&self) -> Option<u64> {
-        let proposal_us = (!self.commands.is_empty() || self.has_expired_rows).then_some(self.proposed_us);
+        let proposal_us = self.has_proposal().then_some(self.proposed_us);
         let read_us = (!self.queries.is_empty()).then_some(self.read_us);
         proposal_us.into_iter().chain(read_us).min().map(|time_us| time_us + BATCH_INTERVAL_US)
     }
@@ -94,26 +104,33 @@ impl Requests {
     /// The client repeats a request that is dropped.
     pub fn handle_request(&mut self, now_us: u64, registry: &Registry, origin: Origin, request: Request) {
         let (Origin { server_id, boot_id, .. }, waiter) = (origin, Waiter::Client(origin));
-        match request {
+        let (namespace, inner_request) = request.split_namespace();
+        match *inner_request {
             _ if self.waiters.len() >= MAX_PENDING_COUNT || request.check_limits().is_err() => {}
-            Request::AdoptRoom(_) if self.waiters.len() >= MAX_PENDING_COUNT / 2 => {}
+            Request::AdoptRoom(_) | Request::AdoptLostRoom(_) | Request::AdoptUncommittedRoom(_)
+                if self.waiters.len() >= MAX_PENDING_COUNT / 2 => {}
             Request::BeginCreation { key_hash } => match registry.find_binding(key_hash).transpose() {
                 Some(result) => self.add_result(origin, result.map(Response::Bound)),
+                None if registry.namespaces.is_full(namespace) => self.add_result(origin, Ok(Response::QuotaExceeded)),
                 None if now_us > self.reserved_us + BLOCK_USE_US => {}
                 None => {
                     let response = self.id_numbers.next().map(get_room_id).map(Response::NewRoomId);
                     response.into_iter().for_each(|response| self.add_result(origin, Ok(response)));
                 }
             },
-            Request::GetRoom { .. } | Request::ListRooms { .. } | Request::ReadFeed { .. } => {
+            Request::GetRoom { .. }
+            | Request::GetRooms { .. }
+            | Request::ListRooms { .. }
+            | Request::ReadFeed { .. } => {
                 if self.waiters.insert(waiter) {
-                    self.queries.push((origin, request));
+                    let is_feed = matches!(inner_request, Request::ReadFeed { .. });
+                    if is_feed { &mut self.feed_queries } else { &mut self.queries }.push((origin, request));
                 }
             }
             Request::Leave => {
                 self.add_command(waiter, Command::SetMemberState { server_id, boot_id, state: MemberState::Left })
             }
-            request => self.add_command(waiter, Command::Request { server_id, request }),
+            _ => self.add_command(waiter, Command::Request { server_id, request }),
         }
     }
 
@@ -146,8 +163,16 @@ impl Requests {
         let applied_index = replica.get_applied_position().index;
         let answerable_count =
             self.reads.partition_point(|read| read.index.is_some_and(|index| index <= applied_index));
-        for (origin, query) in Vec::from_iter(self.reads.drain(..answerable_count).flat_map(|read| read.queries)) {
-            self.add_result(origin, replica.state.registry.answer_query(&query));
+        let feed_read_count = self.feed_reads.partition_point(|(index, _)| *index <= applied_index);
+        let queries = self.reads.drain(..answerable_count).flat_map(|read| read.queries);
+        for (origin, query) in
+            Vec::from_iter(queries.chain(self.feed_reads.drain(..feed_read_count).map(|read| read.1)))
+        {
+            let registry = &replica.state.registry;
+            let has_reported = origin.has_reported_rooms
+                && (registry.members.get_row(origin.server_id))
+                    .is_some_and(|row| row.info.boot_id == origin.boot_id && row.sweep_state == SweepState::Done);
+            self.add_result(origin, registry.answer_query(&query, has_reported));
         }
         server_ids
     }
@@ -160,8 +185,7 @@ impl Requests {
             self.add_command(Waiter::IdBlock, Command::ReserveIds);
         }
         self.has_expired_rows = self.proposals.is_empty() && replica.state.registry.has_expired_rows();
-        let has_work = !self.commands.is_empty() || self.has_expired_rows;
-        if now_us >= self.proposed_us + if has_work { BATCH_INTERVAL_US } else { REPORT_INTERVAL_US } {
+        if now_us >= self.proposed_us + if self.has_proposal() { BATCH_INTERVAL_US } else { REPORT_INTERVAL_US } {
             self.proposed_us = now_us;
             if replica.can_propose() {
                 self.propose_commands(now_us, replica);
@@ -190,5 +214,7 @@ impl Requests {
             let index = replica.propose_batch(&CommandBatch { elapsed_ms: elapsed_ms as u32, commands });
             self.proposals.push_back((index, waiters));
         }
+        let last_index = replica.get_last_position().index;
+        self.feed_reads.extend(self.feed_queries.drain(..).map(|query| (last_index, query)));
     }
 }

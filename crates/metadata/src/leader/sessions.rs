@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use framelog_protocol::{BootId, ServerId};
 
 use super::voter_plan::{Candidate, Fitness};
-use crate::api::{MemberInfo, MemberState, SweepStage};
+use crate::api::{MemberInfo, MemberState, ReadinessObstacle, SweepStage};
 use crate::configuration::Peer;
 use crate::context::Context;
 use crate::ids::Epoch;
@@ -31,6 +31,10 @@ pub(super) struct Sessions {
     sessions: BTreeMap<ServerId, Session>,
     started_us: u64,
     has_starting_servers: bool,
+    /// Why each registered server was not ready at the latest pass.
+    obstacles: BTreeMap<ServerId, ReadinessObstacle>,
+    /// The failure version with which all servers were last asked for a survey. `None` while no server starts.
+    announced_failure_version: Option<u64>,
     pub max_promise: Epoch,
 }
 
@@ -53,12 +57,17 @@ impl Sessions {
         let previous = self.sessions.get(&server_id).filter(|session| session.boot_id == boot_id);
         let is_ready = report.is_ready || previous.is_some_and(|session| session.is_ready);
         let is_vote_released = previous.is_some_and(|session| session.is_vote_released);
+        let omitted_rows = report.omitted_members.iter().filter(|row| registry.members.must_await(row));
+        let omitted_rows = Vec::from_iter(omitted_rows.copied());
         self.sessions
             .insert(server_id, Session { boot_id, report, reported_us: context.now_us, is_ready, is_vote_released });
 
         let info = MemberInfo { server_id, zone, disk_id, boot_id, state: MemberState::Running };
         let registered = registry.members.get_row(server_id).map(|row| row.info);
         let has_left = registered == Some(MemberInfo { state: MemberState::Left, ..info });
+        if !omitted_rows.is_empty() {
+            return Some(Command::AwaitMembers(omitted_rows));
+        }
         (registered != Some(info) && !has_left).then_some(Command::RegisterMember(info))
     }
 
@@ -72,10 +81,11 @@ impl Sessions {
             view: (view.position.get_commit_order() > session.report.view_position.get_commit_order())
                 .then(|| view.clone()),
             members: registry.members.read_page(session.report.member_version),
-            due_sweep: row.filter(|row| row.sweep_state != SweepState::Done).map(|_| registry.get_lineage_id()),
+            sweep: row.map(|row| (registry.get_lineage_id(), row.sweep_state)),
             expiry_token: registry.get_min_ended_at_s(),
             has_starting_servers: self.has_starting_servers,
             is_ready: session.is_ready,
+            readiness_obstacle: self.obstacles.get(&server_id).cloned(),
             is_vote_released: session.is_vote_released,
         };
         context.send_message(server_id, Message::ReportReply(reply));
@@ -117,7 +127,7 @@ impl Sessions {
         let (mut candidates, mut max_promise) = (BTreeMap::new(), epoch);
         for row in members.iter_rows().filter(|row| row.info.state == MemberState::Running) {
             let report = &self.find_session(now_us, row)?.report;
-            max_promise = max_promise.max(report.promise);
+            max_promise = max_promise.max(report.promise).max(report.competing_epoch.unwrap_or_default());
             if !report.is_impaired && report.promise <= epoch {
                 let fitness = if report.is_draining { Fitness::Draining } else { Fitness::Healthy };
                 candidates.insert(row.info.server_id, Candidate { peer: report.peer, fitness });
@@ -141,11 +151,19 @@ impl Sessions {
         Some(candidates.into_values().collect())
     }
 
-    /// Returns the servers that have become ready or may exit. `is_settled` says that the voters are as planned.
-    pub fn update_verdicts(&mut self, now_us: u64, replica: &Replica, is_settled: bool) -> BTreeSet<ServerId> {
+    /// Returns the servers that have become ready, may exit or owe a survey. `is_settled` says that the voters are as planned.
+    pub fn update_verdicts(&mut self, context: &Context, replica: &Replica, is_settled: bool) -> BTreeSet<ServerId> {
+        let (now_us, registry) = (context.now_us, &replica.state.registry);
+        let verdicts = if self.has_starting_servers {
+            self.classify_starting_servers(now_us, registry, is_settled)
+        } else {
+            Vec::new()
+        };
         let ready_server_ids =
-            if self.has_starting_servers && is_settled { self.list_ready_servers(now_us, replica) } else { Vec::new() };
+            verdicts.iter().filter(|(_, obstacle)| obstacle.is_none()).map(|(server_id, _)| *server_id);
         let mut changed_server_ids = BTreeSet::from_iter(ready_server_ids);
+        self.obstacles =
+            verdicts.into_iter().filter_map(|(server_id, obstacle)| Some((server_id, obstacle?))).collect();
         self.has_starting_servers = false;
         for (server_id, session) in &mut self.sessions {
             session.is_ready |= changed_server_ids.contains(server_id);
@@ -159,31 +177,53 @@ impl Sessions {
                 changed_server_ids.extend(session.is_vote_released.then_some(*server_id));
             }
         }
+        // The others would learn of a starting server, or of a failure beside it, only with their next reports.
+        let failure_version = (!self.obstacles.is_empty()).then_some(registry.get_failure_version());
+        if std::mem::replace(&mut self.announced_failure_version, failure_version) < failure_version
+            && !context.is_cluster_large()
+        {
+            let running = self.sessions.iter().filter(|(_, session)| now_us < session.reported_us + SILENCE_TIMEOUT_US);
+            changed_server_ids.extend(running.map(|(server_id, _)| *server_id));
+        }
         changed_server_ids
     }
 
-    fn list_ready_servers(&self, now_us: u64, replica: &Replica) -> Vec<ServerId> {
-        let registry = &replica.state.registry;
-        let (mut surveyed_version, mut server_ids, mut zones) = (u64::MAX, BTreeSet::new(), BTreeSet::new());
-        let mut starting_rows = Vec::<&MemberRow>::new();
+    /// Returns each registered server that was not ready, with `None` if it is now.
+    fn classify_starting_servers(
+        &self,
+        now_us: u64,
+        registry: &Registry,
+        is_settled: bool,
+    ) -> Vec<(ServerId, Option<ReadinessObstacle>)> {
+        // The oldest survey, and the first server that waits for each server, each zone and all servers.
+        let (mut oldest_survey, mut starting_rows) = ((u64::MAX, ServerId(0)), Vec::<&MemberRow>::new());
+        let (mut server_waiters, mut zone_waiters, mut common_waiter) = (BTreeMap::new(), BTreeMap::new(), None);
         for row in registry.members.iter_rows().filter(|row| row.info.state == MemberState::Running) {
-            let Some(session) = self.find_session(now_us, row) else { return Vec::new() };
-            let (version, waits) = &session.report.survey;
-            if version.table_id != registry.members.table_id || waits.includes_all_servers {
-                return Vec::new();
-            }
-            surveyed_version = surveyed_version.min(version.version);
-            server_ids.extend(waits.server_ids.iter().copied());
-            zones.extend(waits.zones.iter().copied());
-            let has_reported_keys =
-                matches!(row.sweep_state, SweepState::Done | SweepState::Awaited(SweepStage::Results));
-            starting_rows.extend((!session.is_ready && has_reported_keys).then_some(row));
+            let (server_id, session) = (row.info.server_id, self.find_session(now_us, row));
+            starting_rows.extend(session.filter(|session| !session.is_ready).map(|_| row));
+            let survey = session.map(|session| &session.report.survey);
+            let survey = survey.filter(|(version, _)| version.table_id == registry.members.table_id);
+            oldest_survey = oldest_survey.min((survey.map_or(0, |(version, _)| version.version), server_id));
+            let Some((_, waits)) = survey else { continue };
+            let waiter = (server_id, &waits.cause);
+            waits.server_ids.iter().for_each(|id| _ = server_waiters.entry(*id).or_insert(waiter));
+            waits.zones.iter().for_each(|zone| _ = zone_waiters.entry(*zone).or_insert(waiter));
+            common_waiter = common_waiter.or(waits.includes_all_servers.then_some(waiter));
         }
-        starting_rows.retain(|row| {
-            row.version.max(registry.get_failure_version()) <= surveyed_version
-                && !server_ids.contains(&row.info.server_id)
-                && !zones.contains(&row.info.zone)
-        });
-        starting_rows.into_iter().map(|row| row.info.server_id).collect()
+        let find_obstacle = |row: &MemberRow| {
+            let is_full = self.sessions.get(&row.info.server_id).is_some_and(|session| session.report.is_full);
+            let zone_waiter = zone_waiters.get(&row.info.zone).filter(|_| !is_full);
+            let waiter = server_waiters.get(&row.info.server_id).or(zone_waiter).copied();
+            if let Some((server_id, cause)) = waiter.or(common_waiter) {
+                Some(ReadinessObstacle::Waiting { server_id, cause: cause.clone() })
+            } else if oldest_survey.0 < row.version.max(registry.get_failure_version()) {
+                Some(ReadinessObstacle::NoSurvey(oldest_survey.1))
+            } else if !matches!(row.sweep_state, SweepState::Done | SweepState::Awaited(SweepStage::Results)) {
+                Some(ReadinessObstacle::Sweep)
+            } else {
+                (!is_settled).then_some(ReadinessObstacle::Voters)
+            }
+        };
+        starting_rows.into_iter().map(|row| (row.info.server_id, find_obstacle(row))).collect()
     }
 }

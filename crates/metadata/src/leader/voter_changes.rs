@@ -1,14 +1,19 @@
 //! Moves the voters towards the plan: adds learners, waits until they have caught up, and swaps by joint consensus.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use framelog_protocol::ServerId;
 
-use super::voter_plan::{Candidate, Fitness, plan_voters};
+use super::voter_plan::{Candidate, Fitness, MAX_VOTER_COUNT, plan_voters};
 use crate::configuration::{Configuration, Peer};
 use crate::context::Context;
 use crate::replica::Replica;
-use crate::timing::{ELECTION_TIMEOUT_US, LOSS_TIMEOUT_US};
+use crate::timing::{ELECTION_TIMEOUT_US, LOSS_TIMEOUT_US, REPORT_INTERVAL_US, RETRY_INTERVAL_US};
+
+/// Drains lower nine voters only once no further one has begun for this long, because all servers may be stopping.
+const DRAIN_DELAY_US: u64 = 2 * REPORT_INTERVAL_US;
+/// A learner may lag by this many passes, which must exceed its round trip.
+const MAX_LAG_PASS_COUNT: usize = (REPORT_INTERVAL_US / RETRY_INTERVAL_US) as usize;
 
 #[derive(Default)]
 pub(super) struct VoterChanges {
@@ -16,10 +21,15 @@ pub(super) struct VoterChanges {
     awaited_since_us: Option<u64>,
     /// How often each server has failed to catch up. Others are tried first.
     failure_counts: BTreeMap<ServerId, u64>,
-    /// The applied index at the previous pass. A follower that has it is caught up.
+    /// The applied index at the previous pass. A follower that has it can take over at once.
     recent_index: u64,
+    /// The same at the latest passes. A learner that has the oldest is caught up.
+    recent_indices: VecDeque<u64>,
     /// The last index at the previous pass. A follower that has it has a fast disk.
     recent_last_index: u64,
+    draining_ids: BTreeSet<ServerId>,
+    /// When a server has last joined `draining_ids`.
+    drain_started_us: u64,
 }
 
 impl VoterChanges {
@@ -31,6 +41,8 @@ impl VoterChanges {
         candidates: Option<Vec<Candidate>>,
     ) -> bool {
         let recent_index = std::mem::replace(&mut self.recent_index, replica.get_applied_position().index);
+        self.recent_indices.push_back(recent_index);
+        self.recent_indices.drain(..self.recent_indices.len().saturating_sub(MAX_LAG_PASS_COUNT));
         let recent_last_index = std::mem::replace(&mut self.recent_last_index, replica.get_last_position().index);
         let (current, own_peer) = (replica.get_configuration().clone(), context.get_peer());
         // A leader applies only what is on its own disk.
@@ -68,9 +80,20 @@ impl VoterChanges {
         let voters = Some(plan_voters(&candidates, get_rank))
             .filter(|voters| voters.len() > 1)
             .unwrap_or(current.voters.clone());
+        let draining = candidates.iter().filter(|candidate| candidate.fitness == Fitness::Draining);
+        let draining_ids = BTreeSet::from_iter(draining.map(|candidate| candidate.peer.server_id));
+        if !draining_ids.is_subset(&self.draining_ids) {
+            self.drain_started_us = context.now_us;
+        }
+        self.draining_ids = draining_ids;
+        let lowers_nine = current.voters.len() == MAX_VOTER_COUNT && voters.len() < MAX_VOTER_COUNT;
+        if lowers_nine && context.now_us < self.drain_started_us + DRAIN_DELAY_US {
+            return false;
+        }
         let learners = Vec::from_iter(voters.iter().filter(|voter| !current.voters.contains(voter)).copied());
-        let lagging =
-            Vec::from_iter(learners.iter().filter(|learner| replica.get_matched_index(learner) < recent_index.max(1)));
+        let lagging = Vec::from_iter(
+            learners.iter().filter(|learner| replica.get_matched_index(learner) < self.recent_indices[0].max(1)),
+        );
         if learners != current.learners {
             self.awaited_since_us = None;
             replica.propose_configuration(&Configuration { learners, ..current });

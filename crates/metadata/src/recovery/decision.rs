@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use framelog_protocol::ServerId;
+use framelog_protocol::{ServerId, Zone};
 
 use crate::configuration::{Configuration, Peer, View};
 use crate::identity::ForgottenDisk;
@@ -14,18 +14,57 @@ pub(super) type Answers = BTreeMap<ServerId, VoterStatus>;
 /// Returns how many of `voter_count` voters must answer a recovery: 3 of 3, 5 of 5 or 8 of 9.
 ///
 /// That many include more servers of every majority than a zone has, which is a third of the voters, rounded up.
-pub fn get_recovery_quorum(voter_count: usize) -> usize {
+pub(crate) fn get_recovery_quorum(voter_count: usize) -> usize {
     voter_count - (voter_count / 2).saturating_sub(voter_count.div_ceil(3))
 }
 
-#[derive(Debug, PartialEq, Eq)]
-pub(super) enum Decision {
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Decision {
     /// More answers are needed.
     Wait,
     /// The best log has every commit.
     KeepLog,
     /// Every voter has answered or is forgotten, and commits may be lost.
     Sweep,
+}
+
+/// What a poll knows of one listed voter.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum VoterAnswer {
+    Missing,
+    Forgotten,
+    ListedRun,
+    /// The listed disk has a log, which may be old although nothing shows that.
+    UnverifiedLog,
+    /// The disk is another one, has no log, or is known to be outdated.
+    NoUsableLog,
+}
+
+/// Decides a recovery. Each of `halves` has the answers of one half of a configuration, with the voters' zones.
+///
+/// `has_view_entry` says that the best log reaches that configuration. With `has_three_zones` the old disks of a whole zone
+/// must hide no commit, even while that zone has more than its third of the voters.
+pub fn decide_recovery(halves: &[Vec<(Zone, VoterAnswer)>], has_view_entry: bool, has_three_zones: bool) -> Decision {
+    use VoterAnswer::*;
+    let has_all_commits = |half: &Vec<(Zone, VoterAnswer)>| {
+        let count_voters = |answers: &[VoterAnswer]| half.iter().filter(|voter| answers.contains(&voter.1)).count();
+        let can_hide_commit = |(zone, _): &(Zone, VoterAnswer)| {
+            let is_hiding =
+                |voter: &&(Zone, VoterAnswer)| voter.1 == Missing || voter.0 == *zone && voter.1 != ListedRun;
+            2 * half.iter().filter(is_hiding).count() > half.len()
+        };
+        half.len() - count_voters(&[Missing]) >= get_recovery_quorum(half.len())
+            && count_voters(&[ListedRun, UnverifiedLog]) >= half.len().div_ceil(2)
+            && 2 * count_voters(&[Missing, Forgotten]) < half.len()
+            && !(has_three_zones && half.iter().any(can_hide_commit))
+    };
+    if has_view_entry && halves.iter().all(has_all_commits) {
+        Decision::KeepLog
+    } else if halves.iter().flatten().all(|(_, answer)| *answer != Missing) {
+        Decision::Sweep
+    } else {
+        Decision::Wait
+    }
 }
 
 pub(super) struct Poll<'a> {
@@ -73,23 +112,32 @@ impl Poll<'_> {
             || self.answers.values().any(|status| status.promise > self.view.position.epoch)
     }
 
-    pub fn decide(&self) -> Decision {
-        let has_usable_log = |voter: &Peer, status: &VoterStatus| {
-            status.peer.run_id == voter.run_id
-                || status.peer.disk_id == voter.disk_id && status.position.is_some() && !status.is_outdated
-        };
-        let has_all_commits = |half: &[Peer]| {
-            half.iter().filter(|voter| !self.is_missing(voter)).count() >= get_recovery_quorum(half.len())
-                && self.count_voters(half, has_usable_log) >= half.len().div_ceil(2)
-                && 2 * self.count_voters(half, |_, _| true) > half.len()
-        };
-        if self.has_view_entry() && self.view.configuration.iter_halves().all(has_all_commits) {
-            Decision::KeepLog
-        } else if self.list_missing_voters().is_empty() {
-            Decision::Sweep
-        } else {
-            Decision::Wait
+    fn classify_voter(&self, voter: &Peer) -> VoterAnswer {
+        match self.answers.get(&voter.server_id) {
+            None if self.is_missing(voter) => VoterAnswer::Missing,
+            None => VoterAnswer::Forgotten,
+            Some(status) if status.view.overlooks(self.view) => VoterAnswer::NoUsableLog,
+            Some(status) if status.peer.run_id == voter.run_id => VoterAnswer::ListedRun,
+            Some(status)
+                if status.peer.disk_id == voter.disk_id && status.position.is_some() && !status.is_outdated =>
+            {
+                VoterAnswer::UnverifiedLog
+            }
+            Some(_) => VoterAnswer::NoUsableLog,
         }
+    }
+
+    pub fn decide(&self, has_three_zones: bool) -> Decision {
+        let classify_half = |half: &[Peer]| half.iter().map(|voter| (voter.zone, self.classify_voter(voter))).collect();
+        let halves = Vec::from_iter(self.view.configuration.iter_halves().map(classify_half));
+        decide_recovery(&halves, self.has_view_entry(), has_three_zones)
+    }
+
+    /// Returns whether most voters of a half are in a sweep that overlooks `view`, so that it can neither commit nor recover.
+    pub fn has_lost_majority(&self) -> bool {
+        let has_lost_half =
+            |half: &[Peer]| 2 * self.count_voters(half, |_, status| status.view.overlooks(self.view)) > half.len();
+        self.view.configuration.iter_halves().any(has_lost_half)
     }
 
     /// Returns the same servers, each with the run that has answered. Other servers could hide this epoch from a later recovery.
@@ -142,6 +190,7 @@ mod tests {
         let view = View {
             position: Position { index: 1, ..Position::default() },
             configuration: Configuration::from_voters(voters),
+            sweeps: Vec::new(),
         };
         let (mut answers, mut forgotten_disks) = (Answers::new(), Vec::new());
         for (id, fate) in fates.iter().enumerate() {
@@ -162,7 +211,7 @@ mod tests {
             );
         }
         let poll = Poll { view: &view, answers: &answers, forgotten_disks: &forgotten_disks };
-        (poll.decide(), poll.get_best_position().is_some_and(|position| position.index == 2))
+        (poll.decide(false), poll.get_best_position().is_some_and(|position| position.index == 2))
     }
 
     /// Nine voters are too many for the model, so this checks every combination of their fates against one commit.

@@ -46,10 +46,14 @@ impl Feed {
         self.expiries.insert((row.expires_at_s, sequence / BUCKET_ROW_COUNT), ());
     }
 
-    pub fn append_row(&mut self, row: FeedRow) {
-        if let Some(sequence) = self.sequences.get(row.room_id) {
-            self.superseded_sequences.insert(*sequence, ());
+    pub fn supersede_row(&mut self, room_id: RoomId) {
+        if let Some(sequence) = self.sequences.remove(room_id) {
+            self.superseded_sequences.insert(sequence, ());
         }
+    }
+
+    pub fn append_row(&mut self, row: FeedRow) {
+        self.supersede_row(row.room_id);
         self.header.next_sequence += 1;
         self.insert_row(self.header.next_sequence - 1, row);
     }

@@ -13,7 +13,6 @@ impl Registry {
     pub fn found(lineage_id: LineageId, imported_servers: &[(ServerId, Zone)]) -> Self {
         let mut registry = Self::default();
         registry.start_sweep(lineage_id, &MemberTable::default());
-        registry.header.is_import = true;
         imported_servers.iter().for_each(|&(server_id, zone)| registry.await_server(server_id, zone));
         registry
     }
@@ -23,13 +22,19 @@ impl Registry {
         if self.get_lineage_id() != LineageId::default() {
             self.header.ancestors.push((self.get_lineage_id(), self.feed.header.next_sequence));
         }
-        self.header.ids.start_lineage(lineage_id);
-        self.header.is_import &= self.is_sweeping();
+        self.header.lineage_id = lineage_id;
+        self.header.ids.start_range(lineage_id.0);
         self.header.failure_version = 0;
         let reset_row = |row: &MemberRow| {
-            // A server that was lost before has no room that is younger than the table.
-            let is_recent = matches!(row.info.state, MemberState::Running | MemberState::Down);
-            let is_awaited = is_recent || matches!(row.sweep_state, SweepState::Awaited(_));
+            let is_awaited = match row.info.state {
+                MemberState::Running | MemberState::Down => true,
+                // This state has the rooms of a server only if it has its loss too.
+                MemberState::Lost => {
+                    matches!(row.sweep_state, SweepState::Awaited(_))
+                        || self.members.get_row(row.info.server_id) != Some(row)
+                }
+                MemberState::Left | MemberState::Forgotten => false,
+            };
             MemberRow {
                 sweep_state: if is_awaited { SweepState::Awaited(SweepStage::Keys) } else { SweepState::Due },
                 ..*row
@@ -39,24 +44,16 @@ impl Registry {
     }
 
     pub(super) fn is_sweeping(&self) -> bool {
-        self.members.iter_awaited_members(SweepStage::Results).next().is_some()
+        self.members.awaits_servers(SweepStage::Results)
     }
 
-    /// Fails while a room of `stage` may exist that no server has reported. Results also wait until the silent servers are lost.
+    /// Fails while a room of `stage` may exist that no server has reported. Even one silent server may have its last copy,
+    /// because a sweep follows the loss of disks.
     pub(super) fn check_sweep(&self, stage: SweepStage) -> Result<(), RequestError> {
-        let may_omit = |info: &MemberInfo| {
-            !self.header.is_import && (stage == SweepStage::Keys || info.state == MemberState::Lost)
-        };
-        let (cache, version) = (&self.sweep_verdicts[stage as usize], self.members.get_version());
-        let cached = cache.get().filter(|(cached_version, _)| *cached_version == version).map(|(_, verdict)| verdict);
-        let is_complete = cached.unwrap_or_else(|| {
-            self.members.awaits_one_failure_domain(stage) && self.members.iter_awaited_members(stage).all(may_omit)
-        });
-        cache.set(Some((version, is_complete)));
-        if is_complete {
-            return Ok(());
+        match self.members.awaits_servers(stage) {
+            true => Err(RequestError::Sweeping { awaited_servers: self.members.list_awaited_servers(stage) }),
+            false => Ok(()),
         }
-        Err(RequestError::Sweeping { awaited_servers: self.members.list_awaited_servers(stage) })
     }
 
     pub(super) fn register_member(&mut self, info: MemberInfo) {
@@ -107,10 +104,23 @@ impl Registry {
         }
     }
 
+    /// `rows` are from a server's copy of an earlier member table.
+    pub(super) fn await_members(&mut self, rows: &[MemberRow]) {
+        for &MemberRow { info, .. } in Vec::from_iter(rows.iter().filter(|row| self.members.must_await(row))) {
+            self.members.add_server(info.server_id, info.zone);
+            self.members.update_row(info.server_id, |row| {
+                row.sweep_state = SweepState::Awaited(SweepStage::Keys);
+                if row.info.state != MemberState::Running {
+                    row.info = MemberInfo { state: MemberState::Down, ..info };
+                }
+            });
+        }
+    }
+
     pub fn await_server(&mut self, server_id: ServerId, zone: Zone) {
         self.members.add_server(server_id, zone);
         self.members.update_row(server_id, |row| {
-            if row.sweep_state == SweepState::Due && row.info.state != MemberState::Left {
+            if row.sweep_state == SweepState::Due && !row.has_departed() {
                 row.sweep_state = SweepState::Awaited(SweepStage::Keys);
             }
         });
@@ -133,6 +143,7 @@ impl Registry {
             let open_numbers = self.closed_numbers.iter_from(open_range.start).take_while(|row| row.0 < open_range.end);
             open_numbers.for_each(|(number, ())| closed_numbers.insert(*number, ()));
             self.closed_numbers = closed_numbers;
+            self.remove_settled_competitors(usize::MAX);
         }
     }
 }

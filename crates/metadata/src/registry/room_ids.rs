@@ -1,4 +1,4 @@
-//! Room ids. Each is a permutation of a number, and a lineage issues consecutive numbers from its own random id on.
+//! Room ids. Each is a permutation of a number, and an epoch issues consecutive numbers from a random one on.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -6,13 +6,9 @@ use std::ops::Range;
 use framelog_protocol::RoomId;
 use serde::{Deserialize, Serialize};
 
-use crate::ids::LineageId;
-
 pub(crate) const BLOCK_ID_COUNT: u64 = 1 << 16;
 /// How long after its reservation a block's ids can be registered.
 pub(crate) const BLOCK_LIFETIME_S: u32 = 60;
-/// The numbers after a lineage's id that count as its own. They last for 1,000 years at 8,300 rooms a second.
-const LINEAGE_ID_COUNT: u64 = 1 << 48;
 
 const MULTIPLIER: u64 = 0x9e37_79b9_7f4a_7c15;
 const INVERSE_MULTIPLIER: u64 = 0xf1de_83e1_9937_733d;
@@ -38,27 +34,26 @@ pub(super) enum IdClass {
     Final,
     /// In a block whose ids can be registered.
     Open,
-    /// Of this lineage, and not reserved yet.
-    Unreserved,
     /// From an earlier release, from a log that was lost, or invented.
     Foreign,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct RoomIds {
-    pub lineage_id: LineageId,
+    pub first_number: u64,
     pub watermark: u64,
     /// When each open block closes. They follow each other from `watermark` on.
     block_deadlines_s: VecDeque<u32>,
-    /// The numbers below the watermarks of earlier lineages.
+    /// The numbers below the watermarks of earlier epochs.
     earlier_ranges: Vec<Range<u64>>,
 }
 
 impl RoomIds {
-    pub fn start_lineage(&mut self, lineage_id: LineageId) {
-        self.earlier_ranges.push(self.lineage_id.0..self.watermark);
+    /// The ids of the open blocks become foreign.
+    pub fn start_range(&mut self, first_number: u64) {
+        self.earlier_ranges.extend(Some(self.first_number..self.watermark).filter(|range| !range.is_empty()));
         self.block_deadlines_s.clear();
-        (self.lineage_id, self.watermark) = (lineage_id, lineage_id.0);
+        (self.first_number, self.watermark) = (first_number, first_number);
     }
 
     pub fn get_open_range(&self) -> Range<u64> {
@@ -78,13 +73,11 @@ impl RoomIds {
     }
 
     pub fn classify_id(&self, room_id: RoomId) -> IdClass {
-        let (number, first_number) = (get_number(room_id), self.lineage_id.0);
+        let (number, first_number) = (get_number(room_id), self.first_number);
         if self.earlier_ranges.iter().chain([&(first_number..self.watermark)]).any(|range| range.contains(&number)) {
             IdClass::Final
         } else if self.get_open_range().contains(&number) {
             IdClass::Open
-        } else if (first_number..first_number + LINEAGE_ID_COUNT).contains(&number) {
-            IdClass::Unreserved
         } else {
             IdClass::Foreign
         }

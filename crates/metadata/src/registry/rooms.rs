@@ -1,12 +1,12 @@
-//! A room's life: registered or adopted, ended or lost, and closed.
+//! A room's life: registered, ended or lost, and closed.
 
 use framelog_protocol::RoomId;
 
 use super::feed::FeedRow;
-use super::keys::{KeyRow, NEVER_S};
+use super::keys::{KeyHash, KeyRow, NEVER_S};
 use super::room_ids::{IdClass, get_number};
 use super::{MAX_EXPIRED_ROW_COUNT, Registry};
-use crate::api::{AdoptedRoom, Key, RequestResult, Response, Retention, RoomStatus};
+use crate::api::{Key, RequestResult, Response, Retention, RoomStatus};
 
 /// How long after its end a room keeps its key.
 const KEY_RETENTION_S: u32 = 300;
@@ -37,7 +37,7 @@ impl Registry {
     fn can_be_registered(&self, room_id: RoomId) -> bool {
         match self.header.ids.classify_id(room_id) {
             IdClass::Final => false,
-            IdClass::Open | IdClass::Unreserved => true,
+            IdClass::Open => true,
             IdClass::Foreign => self.is_sweeping(),
         }
     }
@@ -50,6 +50,8 @@ impl Registry {
 
     pub(super) fn register_room(&mut self, room_id: RoomId, key: Option<&Key>) -> RequestResult {
         let status = self.get_room_status(room_id);
+        // Its entry 0 is committed.
+        self.uncommitted_rooms.remove(room_id);
         let is_open = self.header.ids.classify_id(room_id) == IdClass::Open;
         if let Some(binding) = self.find_binding(key.map(|key| key.key_hash))?.filter(|bound| bound.room_id != room_id)
         {
@@ -62,60 +64,52 @@ impl Registry {
             RoomStatus::Unregistered if is_open => {
                 self.live_rooms.insert(room_id, None);
                 if let Some(key) = key {
-                    self.bind_key(room_id, key, false);
+                    self.bind_key(key.key_hash.to_le_bytes(), KeyRow::new(room_id, key, false));
                 }
             }
             RoomStatus::Unregistered | RoomStatus::Closed => return Ok(Response::RoomIdClosed),
             // A sweep may have adopted the room. Its tokens are now handed out, so no rival may take its key.
-            _ => key.into_iter().for_each(|key| self.bind_key(room_id, key, false)),
+            _ => key
+                .into_iter()
+                .for_each(|key| self.bind_key(key.key_hash.to_le_bytes(), KeyRow::new(room_id, key, false))),
         }
         Ok(Response::Registered)
     }
 
-    fn bind_key(&mut self, room_id: RoomId, key: &Key, is_provisional: bool) {
-        let (key_hash, mut row) = (key.key_hash.to_le_bytes(), KeyRow::new(room_id, key, is_provisional));
-        if self.live_rooms.contains_key(room_id) {
-            self.live_rooms.insert(room_id, Some(key_hash));
-        } else {
-            row.expires_at_s = self.feed.find_row(room_id).map_or(0, |(_, feed_row)| get_key_expiry_s(feed_row));
+    pub(super) fn get_key_expiry_s(&self, room_id: RoomId) -> u32 {
+        match self.live_rooms.contains_key(room_id) {
+            true => NEVER_S,
+            false => self.feed.find_row(room_id).map_or(0, |(_, row)| get_key_expiry_s(row)),
+        }
+    }
+
+    pub(super) fn bind_key(&mut self, key_hash: KeyHash, mut row: KeyRow) {
+        row.expires_at_s = self.get_key_expiry_s(row.room_id);
+        if row.expires_at_s == NEVER_S {
+            self.live_rooms.insert(row.room_id, Some(key_hash));
         }
         if row.expires_at_s > self.get_clock_s() {
             self.keys.insert_row(key_hash, row);
         }
     }
 
-    pub(super) fn adopt_room(&mut self, room: &AdoptedRoom) {
-        let (room_id, id_class) = (room.room_id, self.header.ids.classify_id(room.room_id));
-        let is_unknown = id_class == IdClass::Foreign
-            && !self.live_rooms.contains_key(room_id)
-            && !self.lost_rooms.contains_key(room_id)
-            && !self.feed.sequences.contains_key(room_id)
-            && !self.closed_numbers.contains_key(get_number(room_id));
-        let is_current = room.retention.is_some() || room.has_leader || self.is_sweeping();
-        if is_unknown && is_current {
-            self.live_rooms.insert(room_id, None);
-        }
-        if let Some(retention) = room.retention {
-            self.end_room(room_id, Retention { age_s: if is_unknown { retention.age_s } else { 0 }, ..retention });
-        }
-        if let Some(key) = room.key.as_ref().filter(|_| id_class == IdClass::Foreign) {
-            // A key that has expired can have a later room. Of two rooms with players, that one expires later.
-            let expires_at_s = self.feed.find_row(room_id).map_or(NEVER_S, |(_, row)| get_key_expiry_s(row));
-            let is_preferred = self
-                .find_key_row(key.key_hash)
-                .is_none_or(|rival| room.has_players && (rival.is_provisional || rival.expires_at_s < expires_at_s));
-            if is_preferred && matches!(self.get_room_status(room_id), RoomStatus::Live | RoomStatus::Ended { .. }) {
-                self.bind_key(room_id, key, !room.has_players);
+    pub(super) fn close_unregistered_id(&mut self, room_id: RoomId) -> Response {
+        match self.get_room_status(room_id) {
+            RoomStatus::Unregistered | RoomStatus::Closed
+                if self.header.ids.classify_id(room_id) != IdClass::Foreign =>
+            {
+                self.close_id(room_id);
+                Response::RoomIdClosed
             }
+            status => Response::Room(status),
         }
     }
 
-    fn end_room(&mut self, room_id: RoomId, retention: Retention) {
+    pub(super) fn end_room(&mut self, room_id: RoomId, retention: Retention) {
         match self.get_room_status(room_id) {
-            RoomStatus::Live | RoomStatus::Lost => {
-                let ended_at_s = self.get_clock_s().saturating_sub(retention.age_s);
+            RoomStatus::Live | RoomStatus::Uncommitted | RoomStatus::Lost => {
                 self.lost_rooms.remove(room_id);
-                self.append_feed_row(room_id, ended_at_s, retention.retention_s);
+                self.append_feed_row(room_id, retention);
             }
             // The creation was given up. A registration that is still in flight must not revive the room.
             RoomStatus::Unregistered => self.close_id(room_id),
@@ -123,13 +117,20 @@ impl Registry {
         }
     }
 
-    fn append_feed_row(&mut self, room_id: RoomId, ended_at_s: u32, retention_s: u32) {
-        let row = FeedRow { room_id, ended_at_s, expires_at_s: ended_at_s.saturating_add(retention_s) };
+    pub(super) fn append_feed_row(&mut self, room_id: RoomId, Retention { age_s, retention_s }: Retention) {
+        let ended_at_s = self.get_clock_s().saturating_sub(age_s);
+        // `age_s` is real time and the clock stops in an outage, so the room may have ended after an earlier `ExpireResults`.
+        let row = FeedRow {
+            room_id,
+            ended_at_s: ended_at_s.max(self.feed.header.min_ended_at_s),
+            expires_at_s: ended_at_s.saturating_add(retention_s),
+        };
+        debug_assert!(!self.uncommitted_rooms.contains_key(room_id), "the uncommitted room {room_id} enters the feed");
         if let Some(key_hash) = self.live_rooms.remove(room_id).flatten() {
             self.keys.set_expiry(key_hash, room_id, get_key_expiry_s(row));
         }
         // An adopted result that has expired is no news, so it must not show as a gap.
-        if ended_at_s == self.get_clock_s() || !self.feed.is_expired(row, self.get_clock_s()) {
+        if age_s == 0 || !self.feed.is_expired(row, self.get_clock_s()) {
             self.feed.append_row(row);
         } else {
             self.close_id(room_id);
@@ -143,17 +144,39 @@ impl Registry {
         retention_s: u32,
     ) -> RoomStatus {
         let status = self.get_room_status(room_id);
-        if status == searched_status && matches!(status, RoomStatus::Live | RoomStatus::Ended { .. }) {
+        if self.uncommitted_rooms.contains_key(room_id) {
+            // The id is not closed, because a disk that turns up may recover the room.
+            if searched_status == RoomStatus::Uncommitted {
+                self.remove_adopted_room(room_id);
+            }
+        } else if status == searched_status && matches!(status, RoomStatus::Live | RoomStatus::Ended { .. }) {
             self.lost_rooms.insert(room_id, self.get_clock_s());
-            self.append_feed_row(room_id, self.get_clock_s(), retention_s);
+            self.append_feed_row(room_id, Retention { age_s: 0, retention_s });
         }
         self.get_room_status(room_id)
     }
 
-    fn close_id(&mut self, room_id: RoomId) {
+    /// The room's row in the feed is superseded. Its key still expires.
+    pub(super) fn revive_room(&mut self, room_id: RoomId) -> RoomStatus {
+        if self.get_room_status(room_id) == RoomStatus::Lost {
+            self.lost_rooms.remove(room_id);
+            self.feed.supersede_row(room_id);
+            self.live_rooms.insert(room_id, None);
+        }
+        self.get_room_status(room_id)
+    }
+
+    pub(super) fn close_id(&mut self, room_id: RoomId) {
         if self.can_be_registered(room_id) {
             self.closed_numbers.insert(get_number(room_id), ());
         }
+    }
+
+    /// Closes the open ids and goes on at `first_number`. Even if old disks hide a reservation, no id is issued twice.
+    pub fn restart_ids(&mut self, first_number: u64) {
+        self.header.ids.close_blocks(u32::MAX);
+        self.remove_final_numbers(usize::MAX);
+        self.header.ids.start_range(first_number);
     }
 
     pub(super) fn expire_results(&mut self, min_age_s: u32) {
@@ -176,11 +199,20 @@ impl Registry {
             expired_room_ids.iter().for_each(|room_id| _ = self.lost_rooms.remove(*room_id));
             closed_room_ids.extend(expired_room_ids);
         }
-        closed_room_ids.into_iter().for_each(|room_id| self.close_id(room_id));
+        for room_id in closed_room_ids {
+            self.close_id(room_id);
+            self.update_namespace(room_id, None);
+        }
+        self.remove_final_numbers(MAX_EXPIRED_ROW_COUNT);
+        if self.competing_keys.len() > 0 && !self.is_sweeping() {
+            self.remove_settled_competitors(MAX_EXPIRED_ROW_COUNT);
+        }
+    }
 
-        let final_numbers = self.closed_numbers.iter_from(self.get_lineage_id().0).map(|(number, ())| *number);
+    fn remove_final_numbers(&mut self, max_count: usize) {
+        let final_numbers = self.closed_numbers.iter_from(self.header.ids.first_number).map(|(number, ())| *number);
         let final_numbers = final_numbers.take_while(|number| *number < self.header.ids.watermark);
-        for number in Vec::from_iter(final_numbers.take(MAX_EXPIRED_ROW_COUNT)) {
+        for number in Vec::from_iter(final_numbers.take(max_count)) {
             self.closed_numbers.remove(number);
         }
     }

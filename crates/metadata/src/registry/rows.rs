@@ -22,6 +22,9 @@ enum Row {
     Feed(u64, FeedRow),
     LostRoom(RoomId, u32),
     ClosedNumber(u64),
+    CompetingKey(KeyHash, KeyRow),
+    Namespace(RoomId, u64, bool),
+    UncommittedRoom(RoomId),
 }
 
 impl Registry {
@@ -60,6 +63,11 @@ impl Registry {
             .chain(self.feed.rows.into_rows().map(|(sequence, row)| Row::Feed(sequence, row)))
             .chain(self.lost_rooms.into_rows().map(|(room_id, lost_at_s)| Row::LostRoom(room_id, lost_at_s)))
             .chain(self.closed_numbers.into_rows().map(|(number, ())| Row::ClosedNumber(number)))
+            .chain(self.competing_keys.into_rows().map(|((key_hash, _), row)| Row::CompetingKey(key_hash, row)))
+            .chain(
+                self.namespaces.rows.into_rows().map(|(room_id, (id, is_live))| Row::Namespace(room_id, id, is_live)),
+            )
+            .chain(self.uncommitted_rooms.into_rows().map(|(room_id, ())| Row::UncommittedRoom(room_id)))
     }
 
     fn load_row(&mut self, row: Row) {
@@ -72,6 +80,9 @@ impl Registry {
             Row::Feed(sequence, row) => self.feed.insert_row(sequence, row),
             Row::LostRoom(room_id, lost_at_s) => self.lost_rooms.insert(room_id, lost_at_s),
             Row::ClosedNumber(number) => self.closed_numbers.insert(number, ()),
+            Row::CompetingKey(key_hash, row) => self.competing_keys.insert((key_hash, row.room_id), row),
+            Row::Namespace(room_id, id, is_live) => self.namespaces.insert_row(room_id, id, is_live),
+            Row::UncommittedRoom(room_id) => self.uncommitted_rooms.insert(room_id, ()),
         }
     }
 }

@@ -4,7 +4,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use super::*;
-use crate::api::{FeedCursor, FeedPage, Key, Retention, RoomFilter, RoomStatus};
+use crate::api::{AdoptedRoom, FeedCursor, FeedPage, Key, RequestError, Retention, RoomFilter, RoomStatus};
 
 const SENDER_ID: ServerId = ServerId(0);
 
@@ -66,7 +66,8 @@ impl Fixture {
     }
 
     fn read_feed(&self, cursor: Option<FeedCursor>) -> FeedPage {
-        let Ok(Response::Feed(page)) = self.registry.answer_query(&Request::ReadFeed { cursor, limit: 1000 }) else {
+        let Ok(Response::Feed(page)) = self.registry.answer_query(&Request::ReadFeed { cursor, limit: 1000 }, true)
+        else {
             panic!()
         };
         page
@@ -200,6 +201,35 @@ fn a_lost_room_is_a_gap_and_its_result_is_delivered_at_any_later_time() {
 }
 
 #[test]
+fn a_revived_room_is_live_and_reaches_the_feed_with_its_result() {
+    let mut fixture = Fixture::new();
+    let room_id = fixture.create_room(1);
+    fixture.apply_request(Request::MarkRoomLost { room_id, searched_status: RoomStatus::Live, retention_s: 60 });
+    assert_eq!(fixture.apply_request(Request::ReviveRoom { room_id }), Response::Room(RoomStatus::Live));
+    let page = fixture.read_feed(None);
+    assert_eq!((page.ended_rooms, page.lost_rooms), (vec![], vec![]));
+    fixture.advance_clock(100);
+    fixture.apply_request(Request::ExpireResults { min_age_s: 0 });
+    fixture.remove_expired_rows();
+    assert_eq!(fixture.registry.get_room_status(room_id), RoomStatus::Live);
+    fixture.end_room(room_id, 60);
+    assert_eq!(fixture.read_feed(Some(page.cursor)).ended_rooms, [room_id]);
+}
+
+#[test]
+fn a_server_that_has_not_reported_its_rooms_is_told_of_no_foreign_one_that_it_is_closed() {
+    let mut fixture = Fixture::new();
+    let [live, ended] = [1, 2].map(|key_hash| fixture.create_room(key_hash));
+    fixture.end_room(ended, 60);
+    fixture.advance_clock(20);
+    let request = Request::GetRooms { room_ids: vec![live, ended, RoomId(1)] };
+    for (has_reported, status) in [(false, RoomStatus::Unregistered), (true, RoomStatus::Closed)] {
+        let statuses = vec![(RoomStatus::Live, 0), (RoomStatus::Ended { feed_sequence: 0 }, 40), (status, 0)];
+        assert_eq!(fixture.registry.answer_query(&request, has_reported), Ok(Response::RoomStatuses(statuses)));
+    }
+}
+
+#[test]
 fn a_listing_has_each_room_in_exactly_one_page() {
     let mut fixture = Fixture::new();
     let mut rooms = Vec::from_iter((0..700).map(|key_hash| (fixture.create_room(key_hash), key_hash % 3 == 0)));
@@ -210,7 +240,7 @@ fn a_listing_has_each_room_in_exactly_one_page() {
     {
         let (mut listed, mut previous_room_id) = (Vec::new(), None);
         while let Ok(Response::Rooms(page)) =
-            fixture.registry.answer_query(&Request::ListRooms { previous_room_id, filter, limit })
+            fixture.registry.answer_query(&Request::ListRooms { previous_room_id, filter, limit }, true)
         {
             listed.extend(page.rooms);
             previous_room_id = page.last_room_id;
@@ -242,6 +272,7 @@ fn a_sweep_prefers_the_room_with_players_and_revives_no_closed_room() {
     {
         adopt_room(&mut fixture, room_id, key_hash, has_players);
     }
+    fixture.registry.finish_key_stage(SENDER_ID);
     assert_eq!(
         (fixture.registry.get_room_status(expired), fixture.find_room(2)),
         (RoomStatus::Closed, Some(RoomId(2)))
@@ -275,7 +306,8 @@ fn a_reloaded_registry_applies_entries_like_the_original() {
             let retention = Retention { age_s: random.random_range(0..20), retention_s: random.random_range(0..200) };
             let request = match random.random_range(0..10_000) {
                 0 => Request::ExpireResults { min_age_s: retention.retention_s },
-                1..500 => Request::MarkRoomLost {
+                1..100 => Request::ReviveRoom { room_id },
+                100..500 => Request::MarkRoomLost {
                     room_id,
                     searched_status: fixture.registry.get_room_status(room_id),
                     retention_s: 30,
@@ -287,7 +319,8 @@ fn a_reloaded_registry_applies_entries_like_the_original() {
                     has_leader: true,
                     retention: None,
                 }),
-                1000..4000 => Request::EndRoom { room_id, retention },
+                1000..1200 => Request::AdoptUncommittedRoom(AdoptedRoom { key, ..describe_room(room_id, None) }),
+                1200..4000 => Request::EndRoom { room_id, retention },
                 _ => Request::RegisterRoom { room_id, key },
             };
             Command::Request { server_id: SENDER_ID, request }
@@ -334,4 +367,235 @@ fn deep_state_of_a_million_and_a_half_rooms() {
     let (snapshot_mb, encode_time) = (chunks.map(|chunk| chunk.len()).sum::<usize>() / 1_000_000, started.elapsed());
     println!("{size:?}: {resident_mb} MB resident, {apply_time:?} to apply a second");
     println!("snapshot: {snapshot_mb} MB, taken in {clone_time:?}, encoded in {encode_time:?}");
+}
+
+impl Fixture {
+    /// Starts a sweep that awaits `SENDER_ID`.
+    fn start_sweep(&mut self) {
+        let members = self.registry.members.clone();
+        self.registry.start_sweep(LineageId(1 << 61), &members);
+        self.registry.await_server(SENDER_ID, Zone::new());
+    }
+
+    /// Reports a room with players. It has ended if it has an `age_s`.
+    fn adopt_room(&mut self, room_id: RoomId, key_hash: u128, age_s: Option<u32>) {
+        let (key, retention) = (Some(build_key(key_hash)), age_s.map(|age_s| Retention { age_s, retention_s: 3600 }));
+        let room = AdoptedRoom { room_id, key, has_players: true, has_leader: false, retention };
+        self.apply_request(Request::AdoptRoom(room));
+    }
+}
+
+#[test]
+fn an_expiry_from_before_an_outage_closes_no_adopted_result() {
+    let mut fixture = Fixture::new();
+    fixture.apply_request(Request::ExpireResults { min_age_s: 60 });
+    fixture.start_sweep();
+    fixture.adopt_room(RoomId(1), 1, Some(590));
+    fixture.advance_clock(3009);
+    assert_eq!(fixture.read_feed(None).ended_rooms, [RoomId(1)]);
+    fixture.advance_clock(1);
+    assert_eq!(fixture.registry.get_room_status(RoomId(1)), RoomStatus::Closed);
+}
+
+#[test]
+fn a_key_of_a_live_and_an_ended_room_without_players_is_refused_until_it_has_expired_for_the_ended_one() {
+    let (live, ended) = ((RoomId(1), None), (RoomId(2), Some(Retention { age_s: 1, retention_s: 60 })));
+    for reports in [[live, ended], [ended, live]] {
+        let mut fixture = Fixture::new();
+        fixture.start_sweep();
+        for (room_id, retention) in reports {
+            let room =
+                AdoptedRoom { room_id, key: Some(build_key(1)), has_players: false, has_leader: false, retention };
+            fixture.apply_request(Request::AdoptRoom(room));
+        }
+        fixture.registry.finish_sweep(SENDER_ID);
+        fixture.advance_clock(58);
+        assert_eq!(fixture.registry.find_binding(Some(1)), Err(RequestError::KeyContested));
+        fixture.advance_clock(1);
+        assert_eq!((fixture.find_room(1), fixture.registry.competing_keys.len()), (Some(live.0), 0));
+    }
+}
+
+#[test]
+fn a_sweep_gives_a_key_to_its_later_room_in_any_order_of_the_reports() {
+    let orders = [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]];
+    for (order, is_logged, later_age_s) in orders.into_iter().flat_map(|order| {
+        [(true, None), (true, Some(100)), (false, None), (false, Some(100))].map(|case| (order, case.0, case.1))
+    }) {
+        let mut fixture = Fixture::new();
+        let earlier = if is_logged { fixture.create_room(1) } else { RoomId(1) };
+        fixture.start_sweep();
+        // A stale replica reports the earlier room as live.
+        let reports = [(earlier, None), (earlier, Some(500)), (RoomId(2), later_age_s)];
+        for (room_id, age_s) in order.map(|index| reports[index]) {
+            assert!(fixture.registry.find_binding(Some(1)).is_err());
+            fixture.adopt_room(room_id, 1, age_s);
+            fixture.registry = reload_registry(&fixture.registry);
+        }
+        fixture.registry.finish_sweep(SENDER_ID);
+        assert_eq!(fixture.find_room(1), Some(RoomId(2)), "{order:?}, {is_logged}, {later_age_s:?}");
+        fixture.advance_clock(400);
+        assert_eq!(fixture.find_room(1), later_age_s.is_none().then_some(RoomId(2)));
+    }
+}
+
+#[test]
+fn a_sweep_adopts_an_id_that_is_close_to_the_lineages_own() {
+    let (mut fixture, room_id) = (Fixture::new(), get_room_id((1 << 61) + (1 << 47)));
+    fixture.start_sweep();
+    fixture.adopt_room(room_id, 1, Some(0));
+    assert_eq!(fixture.read_feed(None).ended_rooms, [room_id]);
+}
+
+#[test]
+fn quota_holds_among_concurrent_creations_and_in_a_snapshot() {
+    let mut fixture = Fixture::new();
+    let namespace = Some(crate::Namespace { id: 7, max_live_room_count: Some(2) });
+    let register_room = |fixture: &mut Fixture, room_id, key_hash| {
+        let request = Request::RegisterRoom { room_id, key: Some(build_key(key_hash)) };
+        fixture.apply_request(request.wrap_in_namespace(namespace))
+    };
+    let ids = [(); 5].map(|()| fixture.take_id());
+    fixture.create_room(100);
+    let responses = [0, 1, 1, 2].map(|index| register_room(&mut fixture, ids[index], index as u128));
+    assert_eq!(responses, [Response::Registered, Response::Registered, Response::Registered, Response::QuotaExceeded]);
+    assert!(matches!(register_room(&mut fixture, ids[3], 0), Response::Bound(_)));
+
+    for chunk in std::mem::take(&mut fixture.registry).into_chunks() {
+        fixture.registry.load_chunk(&chunk).unwrap();
+    }
+    assert!(fixture.registry.namespaces.is_full(namespace));
+    fixture.end_room(ids[0], 60);
+    assert_eq!(register_room(&mut fixture, ids[2], 2), Response::RoomIdClosed);
+    assert_eq!(register_room(&mut fixture, ids[4], 4), Response::Registered);
+    fixture.advance_clock(61);
+    assert_eq!(fixture.registry.namespaces.rows.len(), 2);
+}
+
+fn start_sweep() -> Fixture {
+    let mut fixture = Fixture::new();
+    fixture.registry.await_server(SENDER_ID, Zone::new());
+    fixture
+}
+
+fn describe_room(room_id: RoomId, retention: Option<Retention>) -> AdoptedRoom {
+    AdoptedRoom { room_id, key: Some(build_key(1)), has_players: false, has_leader: false, retention }
+}
+
+const RETENTION: Retention = Retention { age_s: 0, retention_s: 3600 };
+
+/// The live report of the extra room is that of a replica which lacks its end.
+#[test]
+fn a_sweep_drops_a_discarded_room_in_any_order_of_the_reports() {
+    let (room_id, extra_id) = (RoomId(1), RoomId(2));
+    for (order, retention) in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]]
+        .into_iter()
+        .flat_map(|order| [(order, None), (order, Some(RETENTION))])
+    {
+        let requests = [
+            Request::AdoptRoom(describe_room(room_id, retention)),
+            Request::AdoptRoom(describe_room(extra_id, None)),
+            Request::DiscardRoom { room_id: extra_id, retention: RETENTION },
+        ];
+        let mut fixture = start_sweep();
+        order.into_iter().for_each(|index| _ = fixture.apply_request(requests[index].clone()));
+        fixture.registry.finish_sweep(SENDER_ID);
+        assert_eq!(fixture.find_room(1), Some(room_id), "{order:?}");
+        assert_eq!(fixture.registry.get_room_status(extra_id), RoomStatus::Closed, "{order:?}");
+        assert_eq!(fixture.read_feed(None).ended_rooms, Vec::from_iter(retention.map(|_| room_id)), "{order:?}");
+    }
+}
+
+#[test]
+fn a_discarded_room_reaches_the_feed_if_its_key_may_have_returned_it() {
+    let mut fixture = start_sweep();
+    fixture.apply_request(Request::AdoptRoom(describe_room(RoomId(1), None)));
+    fixture.registry.finish_sweep(SENDER_ID);
+    fixture.apply_request(Request::DiscardRoom { room_id: RoomId(1), retention: RETENTION });
+    assert_eq!((fixture.find_room(1), fixture.read_feed(None).ended_rooms), (Some(RoomId(1)), vec![RoomId(1)]));
+}
+
+#[test]
+fn a_contested_key_goes_to_the_room_that_is_joined_or_not_discarded() {
+    for (room_id, extra_id) in [(RoomId(1), RoomId(2)), (RoomId(2), RoomId(1))] {
+        let joined = Request::AdoptRoom(AdoptedRoom { has_players: true, ..describe_room(room_id, None) });
+        for request in [joined, Request::DiscardRoom { room_id: extra_id, retention: RETENTION }] {
+            let mut fixture = start_sweep();
+            (1..=2).for_each(|id| _ = fixture.apply_request(Request::AdoptRoom(describe_room(RoomId(id), None))));
+            fixture.registry.finish_sweep(SENDER_ID);
+            fixture.registry = reload_registry(&fixture.registry);
+            assert_eq!(fixture.registry.find_binding(Some(1)), Err(RequestError::KeyContested));
+            fixture.apply_request(request.clone());
+            assert_eq!((fixture.find_room(1), fixture.read_feed(None).ended_rooms), (Some(room_id), Vec::new()));
+        }
+    }
+}
+
+#[test]
+fn a_contested_key_stays_so_while_its_rooms_end() {
+    for room_ids in [[RoomId(1), RoomId(2)], [RoomId(2), RoomId(1)]] {
+        let mut fixture = start_sweep();
+        (1..=2).for_each(|id| _ = fixture.apply_request(Request::AdoptRoom(describe_room(RoomId(id), None))));
+        fixture.registry.finish_sweep(SENDER_ID);
+        for room_id in room_ids {
+            fixture.end_room(room_id, 3600);
+            fixture.advance_clock(1);
+            assert_eq!(fixture.registry.find_binding(Some(1)), Err(RequestError::KeyContested), "{room_ids:?}");
+        }
+        fixture.advance_clock(300);
+        assert_eq!((fixture.find_room(1), fixture.registry.competing_keys.len()), (None, 0));
+    }
+}
+
+#[test]
+fn a_room_is_lost_only_if_some_replica_has_known_of_its_commit() {
+    let room = describe_room(RoomId(1), None);
+    let (uncommitted, committed) = (&Request::AdoptUncommittedRoom(room.clone()), &Request::AdoptRoom(room));
+    for requests in [vec![uncommitted], vec![uncommitted, committed], vec![committed, uncommitted]] {
+        let (mut fixture, is_committed) = (start_sweep(), requests.len() == 2);
+        requests.into_iter().for_each(|request| _ = fixture.apply_request(request.clone()));
+        fixture.registry.finish_sweep(SENDER_ID);
+        fixture.registry = reload_registry(&fixture.registry);
+        assert_eq!(fixture.registry.find_binding(Some(1)).is_ok(), is_committed);
+        for searched_status in [RoomStatus::Live, RoomStatus::Uncommitted] {
+            fixture.apply_request(Request::MarkRoomLost { room_id: RoomId(1), searched_status, retention_s: 60 });
+        }
+        let expected_id = is_committed.then_some(RoomId(1));
+        assert_eq!(
+            (fixture.find_room(1), fixture.read_feed(None).lost_rooms),
+            (expected_id, Vec::from_iter(expected_id))
+        );
+    }
+}
+
+#[test]
+fn a_partial_replay_restores_a_lost_room_and_its_key_unless_the_room_has_a_leader() {
+    let lost = Request::AdoptLostRoom(describe_room(RoomId(1), Some(RETENTION)));
+    let led = Request::AdoptRoom(AdoptedRoom { has_leader: true, ..describe_room(RoomId(1), None) });
+    for (requests, expected_status) in
+        [(vec![&lost], RoomStatus::Lost), (vec![&lost, &led], RoomStatus::Live), (vec![&led, &lost], RoomStatus::Live)]
+    {
+        let mut fixture = start_sweep();
+        requests.into_iter().for_each(|request| _ = fixture.apply_request(request.clone()));
+        fixture.registry.finish_sweep(SENDER_ID);
+        assert_eq!(
+            (fixture.registry.get_room_status(RoomId(1)), fixture.find_room(1)),
+            (expected_status, Some(RoomId(1)))
+        );
+        fixture.advance_clock(301);
+        assert_eq!(fixture.find_room(1).is_some(), expected_status == RoomStatus::Live);
+    }
+}
+
+#[test]
+fn only_an_unregistered_id_of_this_registry_can_be_closed() {
+    let mut fixture = Fixture::new();
+    let (registered_id, unregistered_id) = (fixture.create_room(1), fixture.take_id());
+    let responses = [registered_id, unregistered_id, RoomId(1)]
+        .map(|room_id| fixture.apply_request(Request::CloseRoomId { room_id }));
+    assert_eq!(
+        responses,
+        [Response::Room(RoomStatus::Live), Response::RoomIdClosed, Response::Room(RoomStatus::Closed)]
+    );
+    assert_eq!(fixture.register_room(unregistered_id, 2), Response::RoomIdClosed);
 }

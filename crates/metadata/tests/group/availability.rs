@@ -198,3 +198,78 @@ fn every_server_hears_once_of_expired_results_also_if_it_was_down() {
     assert_eq!(Vec::from_iter(harness.servers.iter().map(|server| server.expiry_notice_count)), [1; 4]);
     assert_eq!(harness.get_room(3, room_id), Ok(RoomStatus::Closed));
 }
+
+#[test]
+fn twelve_servers_that_stop_and_return_need_no_particular_one() {
+    let intervals = [(true, 0), (true, 500 * MS), (false, SECOND), (false, 5 * SECOND)];
+    for ((drains, interval_us), down_index) in
+        intervals.into_iter().flat_map(|interval| (0..12).map(move |index| (interval, index)))
+    {
+        let mut harness = Harness::start_cluster(12, 1);
+        let (room_ids, cursor) = (harness.create_rooms(0, 5), harness.read_feed(0, None).cursor);
+        for index in 0..12 {
+            if drains {
+                harness.call_server(index, |metadata| metadata.start_drain());
+            } else {
+                harness.cut_power([index]);
+            }
+            harness.run_for(interval_us);
+        }
+        harness.wait_until(3 * SECOND, |harness| {
+            harness.list_running().into_iter().all(|index| harness.get_status(index).is_vote_released)
+        });
+        harness.cut_power(0..12);
+        harness.start_servers((0..12).filter(|index| *index != down_index));
+        harness.wait_until_ready(15 * SECOND);
+        harness.assert_rooms_survived((down_index + 1) % 12, &room_ids, cursor);
+    }
+}
+
+#[test]
+fn a_drain_of_most_servers_at_once_leaves_the_others_a_majority() {
+    for remaining_count in [2, 3, 6] {
+        let mut harness = Harness::start_cluster(12, 1);
+        (remaining_count..12).for_each(|index| harness.call_server(index, |metadata| metadata.start_drain()));
+        while harness.list_running().len() > remaining_count {
+            harness.run_for(10 * MS);
+            let released =
+                harness.list_running().into_iter().filter(|index| harness.get_status(*index).is_vote_released);
+            harness.cut_power(Vec::from_iter(released));
+            assert!(harness.now_us < 20 * SECOND);
+        }
+        assert!(measure_creations(&mut harness, 0, SECOND) < SECOND);
+    }
+}
+
+#[test]
+fn a_page_of_the_feed_shows_an_end_that_was_submitted_before_it() {
+    let mut harness = Harness::start_cluster(3, 1);
+    let room_id = harness.create_room(0, 0).unwrap();
+    harness.servers.iter_mut().for_each(|server| server.sync_us = 20 * MS);
+    harness.submit_request(1, Request::EndRoom { room_id, retention: RETENTION });
+    harness.run_for(MS);
+    assert_eq!(harness.read_feed(2, None).ended_rooms, [room_id]);
+}
+
+#[test]
+fn a_growing_queue_on_the_leaders_links_does_not_depose_it() {
+    for seed in 0..8 {
+        let mut harness = Harness::start_cluster(5, seed);
+        let leader_index = harness.find_leader();
+        let mut tickets = Vec::new();
+        for step_index in 0..300 {
+            // The round trip grows to 600 ms, without a silence. The log is idle at times, so the probes start anew.
+            harness.extra_latencies_us.insert(leader_index, 2000 * step_index.min(150));
+            if step_index % 75 == 0 {
+                tickets.push(harness.submit_request(leader_index, Request::ReadFeed { cursor: None, limit: 1 }));
+            }
+            harness.run_for(SECOND / 50);
+            assert_eq!(
+                harness.get_status(leader_index).leader_id,
+                Some(get_id(leader_index)),
+                "seed {seed}, step {step_index}"
+            );
+        }
+        assert!(tickets.into_iter().all(|ticket| harness.wait_for_result(ticket).is_ok()));
+    }
+}

@@ -34,6 +34,8 @@ struct Call {
 pub struct Checker {
     /// Commits may be lost, and the rooms on the servers must make up for them.
     pub allows_sweeps: bool,
+    /// Half of the creations use any earlier key.
+    pub repeats_old_keys: bool,
     /// The number of answers that were checked.
     pub answer_count: u64,
     calls: BTreeMap<Ticket, Call>,
@@ -61,7 +63,8 @@ impl Checker {
         let recent_room_ids = &self.registered_room_ids[self.registered_room_ids.len().saturating_sub(8)..];
         let room_id = recent_room_ids.choose(&mut harness.random).copied().unwrap_or(RoomId(1));
         self.key_count += u64::from(harness.random.random_bool(0.2));
-        let key_index = self.key_count.saturating_sub(harness.random.random_range(0..4));
+        let key_span = if self.repeats_old_keys && harness.random.random() { self.key_count + 1 } else { 4 };
+        let key_index = self.key_count.saturating_sub(harness.random.random_range(0..key_span));
         let request = match harness.random.random_range(0..20) {
             0..8 => Request::BeginCreation { key_hash: Some(build_key(key_index).key_hash) },
             8..11 if self.rooms.contains_key(&room_id) => {

@@ -144,8 +144,8 @@ fn an_import_waits_for_every_server_that_any_file_lists() {
     harness.start_servers(0..5);
     harness.run_for(70 * SECOND);
     let error = RequestError::Sweeping { awaited_servers: [get_id(5)].into_iter().collect() };
-    assert_eq!((harness.create_room(0, 5), harness.get_room(0, RoomId(5))), (Err(error.clone()), Err(error)));
-    assert_eq!(harness.create_room(0, 4), Ok(RoomId(4)));
+    assert_eq!([4, 5].map(|key_index| harness.create_room(0, key_index)), [Err(error.clone()), Err(error.clone())]);
+    assert_eq!([3, 5].map(|id| harness.get_room(0, RoomId(id))), [Ok(RoomStatus::Live), Err(error)]);
     assert!(!harness.read_feed(0, None).is_complete);
     assert!(matches!(harness.run_request(0, Request::BeginCreation { key_hash: None }), Ok(Response::NewRoomId(_))));
 
@@ -187,4 +187,57 @@ fn one_command_imports_a_cluster_whose_seed_is_gone_and_its_late_disk_revives_no
     harness.wait_until_ready(5 * SECOND);
     let statuses = [1, 10, 11].map(|id| harness.get_room(3, RoomId(id)).unwrap());
     assert!(matches!(statuses, [RoomStatus::Closed, RoomStatus::Closed, RoomStatus::Ended { .. }]), "{statuses:?}");
+}
+
+/// Runs `recover` on the servers `indices` at once, and asserts that all running servers end in one cluster.
+#[track_caller]
+fn assert_commands_found_one_cluster(harness: &mut Harness, indices: &[usize], lost_indices: &[usize]) {
+    let lost_ids = Vec::from_iter(lost_indices.iter().copied().map(get_id));
+    let tickets = Vec::from_iter(
+        indices.iter().map(|index| harness.start_call(*index, |metadata| metadata.recover_group(&lost_ids, false))),
+    );
+    let results = Vec::from_iter(tickets.into_iter().map(|ticket| harness.wait_for_result(ticket)));
+    harness.run_for(5 * SECOND);
+    assert_eq!((list_cluster_ids(harness).len(), results), (1, vec![Ok(Response::Done); indices.len()]));
+    harness.wait_until_ready(8 * SECOND);
+}
+
+#[test]
+fn commands_on_any_servers_found_one_cluster_without_a_seed() {
+    for indices in [&[1, 2][..], &[2], &[5], &[1, 2, 3, 4, 5]] {
+        let mut harness = Harness::new(6, 1);
+        harness.start_servers(1..6);
+        harness.run_for(20 * SECOND);
+        assert_commands_found_one_cluster(&mut harness, indices, &[0]);
+    }
+}
+
+#[test]
+fn a_command_founds_nothing_with_bootstrap_never_or_with_more_silent_seeds_than_it_names() {
+    for (may_found_cluster, first_index) in [(false, 1), (true, 2)] {
+        let mut harness = Harness::new(6, 1);
+        harness.servers.iter_mut().for_each(|server| server.config.may_found_cluster = may_found_cluster);
+        harness.start_servers(first_index..6);
+        let result = harness.run_call(2, |metadata| metadata.recover_group(&[get_id(0)], false));
+        assert_eq!((result, list_cluster_ids(&harness)), (Err(RequestError::NotJoined), [None].into()));
+    }
+}
+
+#[test]
+fn competing_foundings_block_each_other_until_a_command_restarts_them() {
+    for indices in [&[0][..], &[4], &[0, 3]] {
+        let mut harness = Harness::new(6, 1);
+        (3..6).for_each(|index| harness.servers[index].seeds = list_seeds(3..6));
+        harness.start_servers(0..6);
+        harness.run_for(3 * SECOND / 2);
+        // Servers 0 and 3 each propose a record, which no other server gets before the seed lists are joined.
+        (0..6).for_each(|index| harness.servers[index].side = index as u8);
+        harness.run_for(3 * SECOND / 2);
+        for index in 0..6 {
+            harness.servers[index].side = 0;
+            harness.call_server(index, |metadata| metadata.set_seeds(list_seeds(0..6)));
+        }
+        assert_nothing_is_founded(&mut harness);
+        assert_commands_found_one_cluster(&mut harness, indices, &[]);
+    }
 }

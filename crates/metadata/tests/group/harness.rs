@@ -31,6 +31,8 @@ pub struct Harness {
     pub servers: Vec<Server>,
     pub random: SmallRng,
     pub latency_us: std::ops::Range<u64>,
+    /// Added to the latency of the datagrams from and to each of these servers.
+    pub extra_latencies_us: BTreeMap<usize, u64>,
     pub loss_ratio: f64,
     pub duplicate_ratio: f64,
     /// The senders and receivers between which nothing passes.
@@ -70,6 +72,7 @@ impl Harness {
             servers: Vec::new(),
             random: SmallRng::seed_from_u64(seed),
             latency_us: 200..600,
+            extra_latencies_us: BTreeMap::new(),
             loss_ratio: 0.0,
             duplicate_ratio: 0.0,
             cut_links: BTreeSet::new(),
@@ -336,7 +339,8 @@ impl Harness {
             let time_us = self.now_us + self.random.random_range(0..3 * SECOND);
             self.schedule_event(time_us, receiver, Event::Datagram { sender, datagram: datagram.clone() });
         }
-        let time_us = self.now_us + self.random.random_range(self.latency_us.clone());
+        let extra_us: u64 = [sender, receiver].iter().filter_map(|index| self.extra_latencies_us.get(index)).sum();
+        let time_us = self.now_us + extra_us + self.random.random_range(self.latency_us.clone());
         self.schedule_event(time_us, receiver, Event::Datagram { sender, datagram });
     }
 }

@@ -15,11 +15,15 @@ const STEP_US: u64 = 10 * MS;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Damage {
-    /// One server at a time has an empty, old, earlier or forgotten disk. No commit may be lost.
+    /// One server at a time has an empty, old, earlier or forgotten disk. No commit may be lost, and only a zone with most
+    /// voters may cause a sweep.
     OneDisk,
     /// Any servers have old disks that the marker exposes, and any but one empty disks. Their rooms survive, so sweeps
     /// lose nothing. With only empty disks they would see a first start.
     ExposedDisks,
+    /// The same, but a disk takes its rooms with it unless it has the last copy. Servers also stay away until they are lost,
+    /// and an operator discards the logs.
+    LastCopies,
     /// A planted bug: the marker verifies old disks.
     FalseMarker,
 }
@@ -33,6 +37,9 @@ struct Schedule {
     /// An operator's `forget` may be in progress until then.
     forgetting_until_us: u64,
     draining_indices: Vec<usize>,
+    has_had_long_outage: bool,
+    /// One zone has had most voters since all servers were last ready. Its reboot then looks like its old disks.
+    has_had_majority_zone: bool,
 }
 
 impl Schedule {
@@ -41,13 +48,30 @@ impl Schedule {
             return;
         }
         let disk = match (self.backups[index].take().filter(|_| self.harness.random.random_bool(0.8)), self.damage) {
-            (None, Damage::ExposedDisks) if index == 0 => return,
+            (None, Damage::ExposedDisks | Damage::LastCopies) if index == 0 => return,
             (None, _) => Disk::default(),
             (Some((backup, _)), Damage::FalseMarker) | (Some((backup, true)), Damage::OneDisk) => backup,
             (Some((backup, _)), Damage::OneDisk) if self.harness.random.random_bool(0.7) => backup.without_marker(),
             (Some((backup, _)), _) => backup.as_outdated(),
         };
+        if self.damage == Damage::LastCopies {
+            let mut rooms = std::mem::take(&mut self.harness.servers[index].rooms);
+            rooms.retain(|room_id, _| self.harness.servers.iter().all(|server| !server.rooms.contains_key(room_id)));
+            self.harness.servers[index].rooms = rooms;
+        }
         self.harness.restart_with_disk(index, disk);
+    }
+
+    /// There is one long outage at most, so that no key expires.
+    fn provoke_sweep(&mut self, index: usize) {
+        let harness = &mut self.harness;
+        if harness.random.random_bool(0.5) && !std::mem::replace(&mut self.has_had_long_outage, true) {
+            harness.cut_power(index..harness.servers.len().min(index + 3));
+            harness.run_for(70 * SECOND);
+        }
+        if let Some(&origin) = harness.list_running().choose(&mut harness.random) {
+            harness.start_call(origin, |metadata| metadata.recover_group(&[], true));
+        }
     }
 
     /// The server keeps running behind a partition, or returns later with the forgotten disk.
@@ -118,6 +142,8 @@ impl Schedule {
                 self.backups[index] = Some((original, true));
             }
             72..82 => self.damage_disk(index),
+            // A server that leaves has no rooms, and these would keep theirs.
+            82..88 if self.damage == Damage::LastCopies => self.provoke_sweep(index),
             82..85 => self.forget_server(index),
             85..88 => {
                 for index in harness.list_running() {
@@ -138,16 +164,25 @@ impl Schedule {
         let has_same_voters = statuses
             .windows(2)
             .all(|pair| (&pair[0].voter_ids, pair[0].epoch_number) == (&pair[1].voter_ids, pair[1].epoch_number));
-        let knows_forgotten_disk =
+        let has_forgotten_disk =
             |index| self.harness.get_metadata(index).iter_members().any(|info| info.state == MemberState::Forgotten);
         if self.harness.now_us < self.forgetting_until_us
-            || self.harness.list_running().into_iter().any(knows_forgotten_disk)
+            || self.harness.list_running().into_iter().any(has_forgotten_disk)
         {
             return;
         }
         if statuses.len() == self.harness.servers.len() && self.harness.is_every_server_ready() && has_same_voters {
-            self.damaged_index = None;
+            (self.damaged_index, self.has_had_majority_zone) = (None, false);
         }
+    }
+
+    fn has_justified_sweep(&mut self) -> bool {
+        let statuses =
+            Vec::from_iter(self.harness.list_running().into_iter().map(|index| self.harness.get_status(index)));
+        self.has_had_majority_zone |= statuses.iter().any(|status| status.has_majority_zone);
+        // The first lineage has the cluster's id.
+        self.has_had_majority_zone
+            && statuses.iter().any(|status| status.lineage_id.map(|id| id.0) != status.cluster_id.map(|id| id.0))
     }
 }
 
@@ -167,9 +202,12 @@ fn run_schedule(seed: u64, damage: Damage) -> [u64; 3] {
         damaged_index: None,
         forgetting_until_us: 0,
         draining_indices: Vec::new(),
+        has_had_long_outage: false,
+        has_had_majority_zone: false,
     };
     let mut checker = Checker::default();
-    checker.allows_sweeps = damage == Damage::ExposedDisks;
+    checker.allows_sweeps = matches!(damage, Damage::ExposedDisks | Damage::LastCopies);
+    checker.repeats_old_keys = damage == Damage::LastCopies;
     for step in 0..(FAULT_DURATION_US + 20 * SECOND) / STEP_US {
         let has_faults = step < FAULT_DURATION_US / STEP_US;
         if !has_faults {
@@ -185,6 +223,7 @@ fn run_schedule(seed: u64, damage: Damage) -> [u64; 3] {
             checker.start_random_call(&mut schedule.harness);
         }
         schedule.harness.run_for(STEP_US);
+        checker.allows_sweeps |= schedule.has_justified_sweep();
         checker.check_answers(&mut schedule.harness);
     }
     let harness = &mut schedule.harness;
@@ -226,6 +265,11 @@ fn sweeps_make_up_for_any_exposed_disks() {
 }
 
 #[test]
+fn sweeps_find_the_last_copy_of_every_room() {
+    assert_eq!(list_failing_seeds(0..42, Damage::LastCopies), []);
+}
+
+#[test]
 fn a_false_marker_is_found() {
     assert_ne!(list_failing_seeds(0..14, Damage::FalseMarker), []);
 }
@@ -252,4 +296,10 @@ fn deep_one_damaged_disk() {
 #[ignore = "takes minutes"]
 fn deep_exposed_disks() {
     assert_eq!(list_failing_seeds(get_deep_seeds(), Damage::ExposedDisks), []);
+}
+
+#[test]
+#[ignore = "takes minutes"]
+fn deep_last_copies() {
+    assert_eq!(list_failing_seeds(get_deep_seeds(), Damage::LastCopies), []);
 }

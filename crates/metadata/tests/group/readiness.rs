@@ -1,6 +1,6 @@
 //! Readiness from the servers' surveys, and the copies of the member table.
 
-use framelog_metadata::{MemberState, Waits};
+use framelog_metadata::{MemberState, ReadinessObstacle, Request, Waits};
 
 use crate::harness::{Harness, SECOND, get_id, get_zone};
 
@@ -14,13 +14,27 @@ fn a_server_is_ready_only_once_no_other_waits_for_it() {
     for waits in all_waits {
         let mut harness = Harness::start_cluster(12, 1);
         // The answer that server 11 gave at the first start names nobody, and must not count.
-        harness.servers[11].waits = waits.clone();
+        harness.servers[11].waits = Waits { cause: vec![7; 40], ..waits.clone() };
         harness.kill_servers([4, 5]);
         harness.start_servers([4, 5]);
         harness.run_for(10 * SECOND);
         assert_eq!([4, 5].map(|index| harness.get_status(index).is_ready), [false, !waits.includes_all_servers]);
+        let obstacle = ReadinessObstacle::Waiting { server_id: get_id(11), cause: vec![7; 32] };
+        assert_eq!(harness.get_status(4).readiness_obstacle, Some(obstacle));
         harness.servers[11].waits = Waits::default();
         harness.wait_until_ready(2 * SECOND);
+        assert_eq!(harness.get_status(4).readiness_obstacle, None);
+    }
+}
+
+#[test]
+fn a_restarted_server_does_not_wait_for_the_regular_reports() {
+    let mut harness = Harness::start_cluster(12, 1);
+    for step in 0..10 {
+        harness.run_for(2 * SECOND + step * SECOND / 10);
+        harness.kill_servers([11]);
+        harness.start_servers([11]);
+        harness.wait_until_ready(SECOND / 2);
     }
 }
 
@@ -70,4 +84,17 @@ fn the_rows_of_drained_servers_do_not_accumulate() {
     let states = Vec::from_iter(harness.get_metadata(1).iter_members().map(|info| info.state));
     assert!(states.len() < 40 && states[..3] == [MemberState::Running; 3], "{states:?}");
     assert!(states[3..].iter().all(|state| *state == MemberState::Left));
+}
+
+#[test]
+fn a_distant_server_gets_its_vote_and_becomes_ready_while_the_log_keeps_growing() {
+    let mut harness = Harness::start_cluster(4, 1);
+    let index = harness.add_server();
+    harness.extra_latencies_us.insert(index, SECOND / 8);
+    harness.start_servers([index]);
+    for _ in 0..500 {
+        harness.submit_request(0, Request::ReadFeed { cursor: None, limit: 1 });
+        harness.run_for(SECOND / 50);
+    }
+    assert!(harness.is_every_server_ready() && harness.list_voters().len() == 5, "{}", harness.describe_servers());
 }

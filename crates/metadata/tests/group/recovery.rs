@@ -1,6 +1,6 @@
 //! Failures that leave no majority of the voters with a proof of their disks, and the operator's commands.
 
-use framelog_metadata::{MemberState, Request, RequestError, Response, RoomStatus, ServerList};
+use framelog_metadata::{MemberState, RequestError, Response, RoomStatus, ServerList};
 use framelog_protocol::RoomId;
 
 use crate::harness::{Harness, SECOND, get_id, get_zone, list_seeds};
@@ -281,18 +281,17 @@ fn a_sweep_denies_no_room_while_a_recent_server_is_silent() {
     harness.kill_servers(spares[..2].iter().copied());
     assert_eq!(harness.wait_for_result(ticket), Ok(Response::Done));
     harness.run_for(100 * SECOND);
-    // They are in two zones, so they may hold the only copies of a result.
-    assert_eq!(
-        harness.create_room(index, 0),
-        Err(RequestError::Sweeping { awaited_servers: list_servers(spares[..2].iter().copied()) })
-    );
-    harness.start_servers([spares[0]]);
-    harness.wait_until_ready(5 * SECOND);
+    for (offset, spare) in spares[..2].iter().enumerate() {
+        let error = RequestError::Sweeping { awaited_servers: list_servers(spares[offset..2].iter().copied()) };
+        assert_eq!(
+            (harness.create_room(index, 0), harness.get_room(index, RoomId(1))),
+            (Err(error.clone()), Err(error))
+        );
+        harness.start_servers([*spare]);
+        harness.wait_until_ready(5 * SECOND);
+    }
     harness.create_room(index, 0).unwrap();
-    assert_eq!(
-        harness.run_request(index, Request::GetRoom { room_id: RoomId(1) }),
-        Ok(Response::Room(RoomStatus::Unregistered))
-    );
+    assert_eq!(harness.get_room(index, RoomId(1)), Ok(RoomStatus::Closed));
 }
 
 #[test]
@@ -309,4 +308,34 @@ fn without_any_member_table_only_an_operator_starts_a_sweep() {
     assert_eq!(harness.create_room(1, 0), Err(RequestError::MembersUnknown));
     assert_eq!(harness.run_call(2, |metadata| metadata.recover_group(&[], false)), Ok(Response::Done));
     harness.wait_until_ready(10 * SECOND);
+}
+
+#[test]
+fn the_old_disks_of_a_zone_with_most_voters_start_a_sweep() {
+    let mut harness = Harness::start_cluster(12, 1);
+    harness.cut_power((2..12).step_by(3));
+    harness.run_for(70 * SECOND);
+    let voters = harness.list_voters();
+    let zone = (0..2).find(|zone| voters.iter().filter(|index| *index % 3 == *zone).count() == 3).unwrap();
+    let backups = Vec::from_iter(harness.servers.iter().map(|server| server.disk.without_marker()));
+    (zone..12).step_by(3).for_each(|index| harness.servers[index].side = 1);
+    let room_ids = harness.create_rooms(zone, 5);
+    for index in (zone..12).step_by(3) {
+        harness.servers[index].side = 0;
+        harness.restart_with_disk(index, backups[index].clone());
+    }
+    harness.wait_until_ready(10 * SECOND);
+    assert_eq!(harness.create_room(zone, 4), Ok(room_ids[4]));
+    assert!(!room_ids.contains(&harness.create_room(zone, 5).unwrap()));
+}
+
+#[test]
+fn no_id_repeats_even_if_old_disks_hide_its_reservation() {
+    let mut harness = Harness::start_cluster(3, 1);
+    harness.kill_servers(0..3);
+    let backups = Vec::from_iter(harness.servers.iter().map(|server| server.disk.without_marker()));
+    harness.start_servers(0..3);
+    let room_ids = harness.create_rooms(0, 5);
+    backups.into_iter().enumerate().for_each(|(index, backup)| harness.restart_with_disk(index, backup));
+    assert!(!room_ids.contains(&harness.create_room(0, 5).unwrap()));
 }

@@ -199,3 +199,30 @@ fn deep_3000_servers_with_a_million_and_a_half_rooms() {
     let duration_us = harness.wait_until(60 * SECOND, |harness| harness.results.contains_key(&ticket));
     println!("after a power loss of all: first answer after {} ms", duration_us / MS);
 }
+
+#[test]
+fn an_idle_server_without_a_vote_wakes_a_few_times_a_second() {
+    let mut harness = start_large_cluster(60);
+    let index = (0..60).find(|index| !harness.list_voters().contains(index)).unwrap();
+    let mut deadlines_us = std::collections::BTreeSet::new();
+    for _ in 0..10_000 {
+        harness.run_for(MS);
+        deadlines_us.insert(harness.get_metadata(index).get_deadline_us());
+    }
+    assert!(deadlines_us.len() <= 80, "{} deadlines in 10 s", deadlines_us.len());
+}
+
+/// The voters do not hear each other, as if they were starved of CPU.
+#[test]
+fn servers_that_wait_for_their_first_leader_send_each_voter_under_400_datagrams_a_second() {
+    let mut harness = Harness::new(400, 1);
+    harness.start_servers(0..400);
+    harness.wait_until(10 * SECOND, |harness| (0..3).all(|index| harness.get_status(index).cluster_id.is_some()));
+    (0..3).for_each(|index| harness.cut_links.extend((0..3).map(|other| (index, other))));
+    harness.run_for(3 * SECOND);
+    let first_count = harness.servers[0].datagram_count;
+    harness.run_for(5 * SECOND);
+    // The count includes the answers.
+    let rate = (harness.servers[0].datagram_count - first_count) / 2 / 5;
+    assert!(rate < 400, "{rate} datagrams a second");
+}

@@ -9,6 +9,7 @@ const THREE: Budget = Budget {
     bug: None,
     server_count: 3,
     voter_count: 3,
+    zones: "abcd",
     faults: &[Kill, Reboot, EmptyDisk, OldDisk],
     fault_count: 1,
     faulty_servers: 0xff,
@@ -20,8 +21,10 @@ const THREE: Budget = Budget {
     change_count: 0,
     allows_shrinking: false,
     allows_sweep: false,
+    has_former_voters: false,
+    learns_every_view: false,
 };
-const RIVALS: Budget = Budget { epoch_count: 2, faults: &[OldDisk], initiators: 0b110, ..THREE };
+const COMPETITORS: Budget = Budget { epoch_count: 2, faults: &[OldDisk], initiators: 0b110, ..THREE };
 const EARLIER_DISK: Budget = Budget { faults: &[SwitchDisk, ReturnToDisk], fault_count: 2, ..THREE };
 const FORGOTTEN_DISK: Budget = Budget { faults: &[Reboot, ForgetRunning], fault_count: 2, ..THREE };
 const SPARE: Budget = Budget { server_count: 4, change_count: 1, campaign_count: 0, faults: &[EmptyDisk], ..THREE };
@@ -29,10 +32,24 @@ const WIPED_LEADER: Budget = Budget { faulty_servers: 0b0001, initiators: 0b0100
 const SHRINKING: Budget = Budget { change_count: 1, campaign_count: 0, allows_shrinking: true, ..THREE };
 const TWO_DAMAGED: Budget =
     Budget { faults: &[EmptyDisk], fault_count: 2, damaged_count: 2, allows_sweep: true, ..THREE };
-/// Servers 0 and 1 are a zone.
+const FORMER_VOTERS: Budget = Budget {
+    server_count: 6,
+    zones: "abcabc",
+    fault_count: 0,
+    faults: &[],
+    initiators: 0b001001,
+    epoch_count: 2,
+    allows_sweep: true,
+    has_former_voters: true,
+    ..THREE
+};
+/// Zone c is down, so zone a has most voters.
+const ZONE_MAJORITY: Budget =
+    Budget { zones: "aab", faults: &[OldDisk], faulty_servers: 0b011, campaign_count: 0, ..TWO_DAMAGED };
 const ZONE_OF_FIVE: Budget = Budget {
     server_count: 5,
     voter_count: 5,
+    zones: "aabbc",
     faults: &[OldDisk],
     fault_count: 2,
     faulty_servers: 0b00011,
@@ -55,12 +72,15 @@ const fn plant_bug(bug: Bug, budget: Budget) -> Budget {
 define_cases! {
     one_restart_is_safe: Safe, THREE;
     two_restarts_are_safe: Safe, Budget { fault_count: 2, campaign_count: 0, ..THREE };
-    rival_recoveries_are_safe: Safe, RIVALS;
+    competing_recoveries_are_safe: Safe, COMPETITORS;
     return_to_an_earlier_disk_is_safe: Safe, EARLIER_DISK;
     return_of_a_forgotten_disk_is_safe: Safe, FORGOTTEN_DISK;
     replacement_by_a_spare_is_safe: Safe, WIPED_LEADER;
+    listed_voters_that_learn_views_are_safe: Safe, Budget { learns_every_view: true, ..WIPED_LEADER };
+    the_current_group_outlasts_former_voters: Safe, FORMER_VOTERS;
     shrinking_to_two_voters_is_safe: Safe, SHRINKING;
     old_disks_of_a_zone_are_safe: Safe, ZONE_OF_FIVE;
+    old_disks_of_a_majority_zone_lose_commits_only_with_a_sweep: Safe, ZONE_MAJORITY;
     two_exposed_disks_lose_commits_only_with_a_sweep: Safe, TWO_DAMAGED;
     two_forgotten_voters_lose_commits_only_with_a_sweep:
         Safe, Budget { server_count: 4, faults: &[ForgetDead], ..TWO_DAMAGED };
@@ -83,14 +103,16 @@ define_cases! {
     finds_empty_disk_as_log: Forked, plant_bug(Bug::EmptyDiskIsLog, TWO_DAMAGED);
     finds_outdated_disk_as_log: Forked, plant_bug(Bug::OutdatedDiskIsLog, Budget { faults: &[OutdatedDisk], campaign_count: 0, ..TWO_DAMAGED });
     finds_snapshot_that_replaces_any_log: Forked, plant_bug(Bug::SnapshotReplacesAnyLog, THREE);
-    finds_snapshot_that_ignores_a_promise: Forked, plant_bug(Bug::SnapshotIgnoresPromise, RIVALS);
+    finds_snapshot_that_ignores_a_promise: Forked, plant_bug(Bug::SnapshotIgnoresPromise, COMPETITORS);
+    finds_ignored_zones: Forked, plant_bug(Bug::ZonesIgnored, ZONE_MAJORITY);
+    finds_later_epoch_that_always_wins: Forked, plant_bug(Bug::LaterEpochWins, FORMER_VOTERS);
     finds_missing_joint_quorum: Forked, plant_bug(Bug::NoJointQuorum, Budget { fault_count: 0, epoch_count: 0, campaign_count: 1, ..SPARE });
 
     #[ignore = "takes minutes"] deep_two_restarts: Safe, Budget { fault_count: 2, ..THREE };
-    #[ignore = "takes minutes"] deep_rival_recoveries: Safe, Budget { faults: THREE.faults, initiators: 0xff, ..RIVALS };
-    #[ignore = "takes minutes"] deep_earlier_disk_and_rivals: Safe, Budget { epoch_count: 2, initiators: 0b110, ..EARLIER_DISK };
+    #[ignore = "takes minutes"] deep_competing_recoveries: Safe, Budget { faults: THREE.faults, initiators: 0xff, ..COMPETITORS };
+    #[ignore = "takes minutes"] deep_earlier_disk_and_competitors: Safe, Budget { epoch_count: 2, initiators: 0b110, ..EARLIER_DISK };
     #[ignore = "takes minutes"] deep_earlier_disk_and_change: Safe, Budget { change_count: 1, faulty_servers: 0b011, ..EARLIER_DISK };
-    #[ignore = "takes minutes"] deep_forgotten_disk_and_rivals: Safe, Budget { epoch_count: 2, ..FORGOTTEN_DISK };
+    #[ignore = "takes minutes"] deep_forgotten_disk_and_competitors: Safe, Budget { epoch_count: 2, ..FORGOTTEN_DISK };
     #[ignore = "takes minutes"] deep_spare: Safe, Budget { faults: &[EmptyDisk, OldDisk], ..SPARE };
     #[ignore = "takes minutes"] deep_spare_and_campaign: Safe, Budget { campaign_count: 1, ..WIPED_LEADER };
     #[ignore = "takes minutes"] deep_shrinking: Safe, Budget { campaign_count: 1, faults: &[OldDisk], initiators: 0b100, ..SHRINKING };

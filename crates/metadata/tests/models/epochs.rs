@@ -5,6 +5,8 @@
 //!
 //! Safety: commits agree, an epoch starts with every earlier commit unless it sweeps, and no earlier epoch commits more.
 
+use framelog_metadata::{Decision, VoterAnswer, decide_recovery};
+use framelog_protocol::Zone;
 use stateright::{Model, Property};
 
 use crate::{PROGRESS, SAFETY, require_condition};
@@ -23,7 +25,8 @@ struct Entry {
     term: u8,
     author_run: u8,
     voters: Voters,
-    starts_sweep: bool,
+    /// In the first entry of a sweep: the epoch and the index of the view from which it starts.
+    swept_view: Option<(u8, u8)>,
 }
 
 /// A committed configuration. Later ones compare greater.
@@ -32,6 +35,15 @@ struct View {
     epoch: u8,
     index: u8,
     voters: Voters,
+    /// The epoch and the `swept_view` of the latest sweep.
+    sweep: Option<(u8, (u8, u8))>,
+}
+
+impl View {
+    fn overlooks(self, other: Self) -> bool {
+        let Some((_, base)) = self.sweep.filter(|_| self.sweep != other.sweep) else { return false };
+        base < other.sweep.filter(|(epoch, _)| *epoch > base.0).map_or((other.epoch, other.index), |sweep| sweep.1)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -56,6 +68,8 @@ struct Run {
 struct Promises {
     runs: RunSet,
     runs_with_log: RunSet,
+    /// Those whose views overlook the coordinator's.
+    competing_runs: RunSet,
     view: View,
 }
 
@@ -178,6 +192,9 @@ pub enum Bug {
     SnapshotReplacesAnyLog,
     SnapshotIgnoresPromise,
     NoJointQuorum,
+    ZonesIgnored,
+    /// A server follows every later view, even from a sweep of former voters.
+    LaterEpochWins,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -185,6 +202,8 @@ pub struct Budget {
     pub bug: Option<Bug>,
     pub server_count: usize,
     pub voter_count: usize,
+    /// A letter for each server.
+    pub zones: &'static str,
     pub faults: &'static [Fault],
     pub fault_count: u8,
     /// The servers that faults may hit.
@@ -201,6 +220,10 @@ pub struct Budget {
     pub allows_shrinking: bool,
     /// Without it, a recovery that needs a sweep is a violation.
     pub allows_sweep: bool,
+    /// Servers 3 to 5 have replaced the founders. Server 0 has missed that and knows no other member, and 1 and 2 are empty.
+    pub has_former_voters: bool,
+    /// A listed server with a log takes a view's commit and promise. That multiplies the states.
+    pub learns_every_view: bool,
 }
 
 fn iter_bits(set: RunSet) -> impl Iterator<Item = usize> {
@@ -212,7 +235,7 @@ fn get_last_epoch(log: &[Entry]) -> u8 {
 }
 
 fn has_sweep_since(log: &[Entry], earlier_log: &[Entry]) -> bool {
-    log.iter().any(|entry| entry.starts_sweep && entry.epoch > get_last_epoch(earlier_log))
+    log.iter().any(|entry| entry.swept_view.is_some() && entry.epoch > get_last_epoch(earlier_log))
 }
 
 impl Disk {
@@ -229,7 +252,8 @@ impl Disk {
     }
 
     fn get_applied_view(&self) -> View {
-        View { epoch: self.get_epoch(), index: self.applied_index, voters: self.get_voters() }
+        let sweep = self.log.iter().rev().find_map(|entry| Some((entry.epoch, entry.swept_view?)));
+        View { epoch: self.get_epoch(), index: self.applied_index, voters: self.get_voters(), sweep }
     }
 
     fn get_bit(&self) -> RunSet {
@@ -238,7 +262,9 @@ impl Disk {
 
     fn apply_configuration(&mut self, index: u8) {
         self.applied_index = self.applied_index.max(index);
-        self.view = self.view.max(self.get_applied_view());
+        if !self.get_applied_view().overlooks(self.view) {
+            self.view = self.view.max(self.get_applied_view());
+        }
     }
 }
 
@@ -246,7 +272,7 @@ impl Server {
     fn append_entry(&mut self, voters: Voters) {
         let Role::Leader(holders) = &mut self.role else { unreachable!("only a leader appends") };
         let Disk { run, term, .. } = self.disk;
-        self.disk.log.push(Entry { epoch: self.disk.get_epoch(), term, author_run: run, voters, starts_sweep: false });
+        self.disk.log.push(Entry { epoch: self.disk.get_epoch(), term, author_run: run, voters, swept_view: None });
         holders.push(1 << run);
     }
 }
@@ -282,6 +308,30 @@ impl Budget {
         self.bug == Some(bug)
     }
 
+    fn refuses_view(&self, own_view: View, view: View) -> bool {
+        view.overlooks(own_view) && !self.has_bug(Bug::LaterEpochWins)
+    }
+
+    /// No rule can keep the former voters from their own sweep, so only the current group is checked.
+    fn is_of_former_voters(&self, log: &[Entry]) -> bool {
+        self.has_former_voters && log.iter().any(|entry| entry.swept_view == Some((1, 0)))
+    }
+
+    fn replace_founders(state: &mut State) {
+        let first = state.committed[0];
+        let build_entry = |voters| Entry { term: 1, voters, ..first };
+        state.committed.extend([[0b000111, 0b111000], [0b111000; 2]].map(build_entry));
+        for (index, Server { disk, role }) in state.servers.iter_mut().enumerate() {
+            *role = if index == 3 { Role::Leader(Vec::new()) } else { Role::Follower };
+            disk.log = state.committed[..[1, 0, 0, 3, 3, 3][index]].to_vec();
+            if index >= 3 {
+                disk.apply_configuration(2);
+            }
+        }
+        state.servers[3].append_entry([0b111000; 2]);
+        (1..3).for_each(|index| state.start_run(index, true, false));
+    }
+
     fn has_old_disks(&self) -> bool {
         self.faults.iter().any(|fault| matches!(fault, Fault::OldDisk | Fault::OutdatedDisk))
     }
@@ -297,15 +347,22 @@ impl Budget {
             && (disk.promise <= epoch || self.has_bug(Bug::PromiseIgnored))
     }
 
-    fn has_usable_log(&self, state: &State, promises: Promises, listed_run: usize) -> bool {
+    fn classify_voter(&self, state: &State, promises: Promises, listed_run: usize) -> (Zone, VoterAnswer) {
         let listed = state.runs[listed_run];
-        state.find_run(promises.runs, listed.server_index).is_some_and(|run| {
-            let Run { disk_id, is_outdated, .. } = state.runs[run];
-            let has_listed_disk = disk_id == listed.disk_id && promises.runs_with_log >> run & 1 == 1;
-            run == listed_run
-                || self.has_bug(Bug::EmptyDiskIsLog)
-                || has_listed_disk && (!is_outdated || self.has_bug(Bug::OutdatedDiskIsLog))
-        })
+        let answer = match state.find_run(promises.runs, listed.server_index) {
+            None if state.forgotten_servers >> listed.server_index & 1 == 1 => VoterAnswer::Forgotten,
+            None => VoterAnswer::Missing,
+            Some(run) if promises.competing_runs >> run & 1 == 1 => VoterAnswer::NoUsableLog,
+            Some(run) if run == listed_run => VoterAnswer::ListedRun,
+            Some(run) => {
+                let Run { disk_id, is_outdated, .. } = state.runs[run];
+                let has_listed_disk = disk_id == listed.disk_id && promises.runs_with_log >> run & 1 == 1;
+                let is_usable = self.has_bug(Bug::EmptyDiskIsLog)
+                    || has_listed_disk && (!is_outdated || self.has_bug(Bug::OutdatedDiskIsLog));
+                if is_usable { VoterAnswer::UnverifiedLog } else { VoterAnswer::NoUsableLog }
+            }
+        };
+        (Zone::from(&self.zones[listed.server_index as usize..][..1]).unwrap(), answer)
     }
 
     fn start_epoch(&self, state: &mut State, index: usize) -> Option<()> {
@@ -320,18 +377,19 @@ impl Budget {
         };
 
         let promisers = state.get_servers(promises.runs);
-        let (mut is_complete, mut has_all_answers) =
-            ((disk.get_epoch(), disk.log.len() as u8) > (view.epoch, view.index), true);
-        for &half in halves {
-            let (voter_count, servers) = (half.count_ones() as usize, state.get_servers(half));
-            let answer_count = (servers & (promisers | state.forgotten_servers)).count_ones() as usize;
-            let usable_count = iter_bits(half).filter(|run| self.has_usable_log(state, *promises, *run)).count();
-            let missing_count = usize::from(self.has_bug(Bug::OneAnswerFewer));
-            has_all_answers &= answer_count == voter_count;
-            is_complete &= answer_count + missing_count >= framelog_metadata::get_recovery_quorum(voter_count)
-                && usable_count >= voter_count.div_ceil(2)
-                && 2 * (servers & promisers).count_ones() as usize > voter_count;
-        }
+        let classify_half = |half: &RunSet| {
+            let mut answers = Vec::from_iter(iter_bits(*half).map(|run| self.classify_voter(state, *promises, run)));
+            let missing = answers.iter_mut().find(|(_, answer)| *answer == VoterAnswer::Missing);
+            missing
+                .filter(|_| self.has_bug(Bug::OneAnswerFewer))
+                .into_iter()
+                .for_each(|voter| voter.1 = VoterAnswer::Forgotten);
+            answers
+        };
+        let has_view_entry = (disk.get_epoch(), disk.log.len() as u8) > (view.epoch, view.index);
+        let halves = Vec::from_iter(halves.iter().map(classify_half));
+        let decision = decide_recovery(&halves, has_view_entry, !self.has_bug(Bug::ZonesIgnored));
+        let (is_complete, has_all_answers) = (decision == Decision::KeepLog, decision == Decision::Sweep);
 
         let substitute_runs = |half| {
             let find_successor =
@@ -340,15 +398,22 @@ impl Budget {
         };
         let voters = if is_complete { view.voters.map(substitute_runs) } else { [promises.runs; 2] };
         require_condition(is_complete || has_all_answers && promisers.count_ones() >= 2 && view.epoch > 0)?;
-        // An automatic sweep also needs most members. In the model every server is one.
-        let member_count = self.server_count as u32 - state.forgotten_servers.count_ones();
+        // An automatic sweep also needs most members. In the model every server is one, but a former voter knows only three.
+        let known_count = if self.has_former_voters && index == 0 { 3 } else { self.server_count as u32 };
+        let member_count = known_count - state.forgotten_servers.count_ones();
         require_condition(is_complete || 2 * promisers.count_ones() > member_count)?;
 
         state.is_violated |= !is_complete && !self.allows_sweep;
         let Server { disk, role } = &mut state.servers[index];
-        disk.log.push(Entry { epoch: disk.promise, term: 0, author_run: disk.run, voters, starts_sweep: !is_complete });
+        disk.log.push(Entry {
+            epoch: disk.promise,
+            term: 0,
+            author_run: disk.run,
+            voters,
+            swept_view: (!is_complete).then_some((view.epoch, view.index)),
+        });
         (disk.term, disk.applied_index, *role) = (0, disk.log.len() as u8 - 1, Role::Follower);
-        if disk.promise > get_last_epoch(&state.latest_base) {
+        if disk.promise > get_last_epoch(&state.latest_base) && !self.is_of_former_voters(&disk.log) {
             (state.latest_base, state.progress_fault_count) = (disk.log.clone(), state.fault_count);
             state.is_violated |=
                 !has_sweep_since(&disk.log, &state.committed) && !disk.log.starts_with(&state.committed);
@@ -409,10 +474,10 @@ impl Model for Budget {
     /// Server 0 leads. Every voter has the first entry, and only the leader the second. Its backup may lack that.
     fn init_states(&self) -> Vec<State> {
         let voters = [(1 << self.voter_count) - 1; 2];
-        let log = vec![Entry { epoch: 1, term: 0, author_run: 0, voters, starts_sweep: false }];
+        let log = vec![Entry { epoch: 1, term: 0, author_run: 0, voters, swept_view: None }];
         let build_server = |run: u8| {
             let log = if usize::from(run) < self.voter_count { log.clone() } else { Vec::new() };
-            let view = View { epoch: 1, index: 0, voters };
+            let view = View { epoch: 1, index: 0, voters, sweep: None };
             Server { disk: Disk { run, promise: 1, term: 1, log, applied_index: 0, view }, role: Role::Follower }
         };
         let indices = 0..self.server_count as u8;
@@ -420,7 +485,11 @@ impl Model for Budget {
         servers[0].role = Role::Leader(Vec::new());
         servers[0].append_entry(voters);
         let runs = indices.map(|index| Run { server_index: index, disk_id: index, is_outdated: false }).collect();
-        let state = State { servers, runs, backups: vec![None; self.server_count], committed: log, ..State::default() };
+        let mut state =
+            State { servers, runs, backups: vec![None; self.server_count], committed: log, ..State::default() };
+        if self.has_former_voters {
+            Self::replace_founders(&mut state);
+        }
         let mut states = vec![state.clone(), state];
         let leader_disk = &states[0].servers[0].disk;
         let backup = Disk { log: leader_disk.log[..1].to_vec(), ..leader_disk.clone() };
@@ -454,7 +523,8 @@ impl Model for Budget {
             }
             for &receiver in &others {
                 actions.push(Action::LearnView { source: index, receiver });
-                let indices = 0..(server.disk.applied_index + 1).min(server.disk.log.len() as u8);
+                let first_index = if self.has_former_voters { server.disk.applied_index } else { 0 };
+                let indices = first_index..(server.disk.applied_index + 1).min(server.disk.log.len() as u8);
                 actions.extend(indices.map(|entry| Action::InstallSnapshot { source: index, receiver, index: entry }));
             }
             if state.fault_count < self.fault_count && self.faulty_servers >> index & 1 == 1 {
@@ -465,6 +535,18 @@ impl Model for Budget {
                 }
             }
         }
+        // Six servers are too many otherwise. Each side has one coordinator, which alone spreads its state.
+        actions.retain(|action| match *action {
+            _ if !self.has_former_voters => true,
+            Action::Campaign(index) => index == 0,
+            Action::Prepare { coordinator, epoch } => (coordinator == 0) == (epoch == 2),
+            Action::LearnView { source, .. } | Action::InstallSnapshot { source, .. } => {
+                self.initiators >> source & 1 == 1
+            }
+            Action::Promise { coordinator, server } => coordinator == 0 || server >= 3,
+            Action::Replicate { leader, follower } => (leader >= 3) == (follower >= 3),
+            _ => true,
+        });
     }
 
     fn next_state(&self, previous: &State, action: Action) -> Option<State> {
@@ -515,7 +597,9 @@ impl Model for Budget {
                 let count = holders.iter().rposition(|runs| self.has_majority(disk.get_voters(), *runs))? + 1;
                 let log = &disk.log[..disk.log.len() - holders.len() + count];
                 state = previous.clone();
-                state.record_commit(log);
+                if !self.is_of_former_voters(log) {
+                    state.record_commit(log);
+                }
                 let change_index = (1..log.len()).rfind(|index| log[*index].voters != log[index - 1].voters);
                 state.servers[index].role = Role::Leader(holders[count..].to_vec());
                 state.servers[index].disk.apply_configuration(change_index.unwrap_or(0) as u8);
@@ -544,6 +628,7 @@ impl Model for Budget {
                 require_condition(last.epoch == get_disk(source).get_epoch() && last.epoch >= disk.get_epoch())?;
                 require_condition(last.term == 0 || last.voters != log[index as usize - 1].voters)?;
                 require_condition(last.epoch >= disk.promise || self.has_bug(Bug::SnapshotIgnoresPromise))?;
+                require_condition(!self.refuses_view(disk.view, get_disk(source).get_applied_view()))?;
                 require_condition(!disk.log.starts_with(log) || self.has_bug(Bug::SnapshotReplacesAnyLog))?;
                 state = previous.clone();
                 let term = if last.epoch == disk.get_epoch() { disk.term.max(last.term) } else { last.term };
@@ -553,12 +638,31 @@ impl Model for Budget {
             Action::LearnView { source, receiver } => {
                 let (view, disk) = (get_disk(source).view, get_disk(receiver));
                 let is_listed = previous.get_servers(view.voters[0] | view.voters[1]) >> receiver & 1 == 1;
-                // A listed server with a log learns nothing that changes its actions, except through a promise.
-                require_condition(view > disk.view && (!is_listed || disk.log.is_empty()))?;
+                require_condition(view > disk.view && (!is_listed || disk.log.is_empty() || self.learns_every_view))?;
+                let has_lost_half = |half: &RunSet| {
+                    let servers = iter_bits(previous.get_servers(*half).into());
+                    2 * servers.filter(|index| get_disk(*index).view.overlooks(disk.view)).count()
+                        > half.count_ones() as usize
+                };
+                require_condition(!self.refuses_view(disk.view, view) || disk.view.voters.iter().any(has_lost_half))?;
                 state = previous.clone();
                 state.servers[receiver].disk.view = view;
                 state.servers[receiver].disk.promise = disk.promise.max(view.epoch);
-                if !disk.log.is_empty() && (view.epoch, view.index) > (disk.get_epoch(), disk.applied_index) {
+                let is_superseded =
+                    !disk.log.is_empty() && (view.epoch, view.index) > (disk.get_epoch(), disk.applied_index);
+                let entry_count = usize::from(view.index) + 1;
+                let has_entry = view.epoch == disk.get_epoch()
+                    && disk.log.get(..entry_count).is_some_and(|log| previous.committed.starts_with(log));
+                if is_listed
+                    && is_superseded
+                    && has_entry
+                    && !matches!(previous.servers[receiver].role, Role::Leader(_))
+                {
+                    state.servers[receiver].disk.apply_configuration(view.index);
+                    state.servers[receiver].role = Role::Follower;
+                } else if !is_listed && is_superseded
+                    || !disk.log.is_empty() && !is_superseded && self.refuses_view(view, disk.get_applied_view())
+                {
                     let server = &mut state.servers[receiver];
                     (server.disk.log, server.disk.applied_index, server.role) = (Vec::new(), 0, Role::Follower);
                     state.start_run(receiver, false, false);
@@ -569,7 +673,7 @@ impl Model for Budget {
                 require_condition(epoch > disk.promise)?;
                 state = previous.clone();
                 let runs_with_log = if disk.log.is_empty() { 0 } else { disk.get_bit() };
-                let promises = Promises { runs: disk.get_bit(), runs_with_log, view: disk.view };
+                let promises = Promises { runs: disk.get_bit(), runs_with_log, competing_runs: 0, view: disk.view };
                 state.servers[coordinator].role = Role::Coordinator(promises);
                 state.servers[coordinator].disk.promise = epoch;
                 state.used_epochs |= 1 << epoch;
@@ -587,6 +691,10 @@ impl Model for Budget {
                 require_condition(previous.get_servers(promises.runs) >> server & 1 == 0)?;
                 promises.runs |= disk.get_bit();
                 promises.runs_with_log |= if disk.log.is_empty() { 0 } else { disk.get_bit() };
+                if self.refuses_view(promises.view, disk.view) {
+                    promises.competing_runs |= disk.get_bit();
+                    return Some(state);
+                }
                 promises.view = promises.view.max(disk.view);
                 if disk.get_position() > request.get_position() && !self.has_bug(Bug::CoordinatorWithoutBestLog) {
                     *role = Role::Follower;
@@ -620,8 +728,16 @@ impl Model for Budget {
 
     fn properties(&self) -> Vec<Property<Self>> {
         vec![
-            Property::always(SAFETY, |_, state: &State| !state.is_violated),
+            Property::always(SAFETY, |budget: &Self, state: &State| {
+                let has_commits = |server: &Server| server.disk.log.starts_with(&state.committed);
+                !state.is_violated && (!budget.has_former_voters || state.servers.iter().any(has_commits))
+            }),
             Property::sometimes(PROGRESS, |budget: &Self, state: &State| {
+                if budget.has_former_voters {
+                    // The current group has started an epoch above the committed one of the former voters.
+                    let former_view = state.servers[0].disk.view;
+                    return former_view.sweep.is_some() && get_last_epoch(&state.latest_base) > former_view.epoch;
+                }
                 // Without a campaign an epoch can only start.
                 let log = if budget.campaign_count == 0 { &state.latest_base } else { &state.committed };
                 get_last_epoch(log) > 1 && state.progress_fault_count == budget.fault_count

@@ -3,6 +3,7 @@
 mod epoch_cases;
 mod epochs;
 mod founding;
+mod sweeps;
 
 use std::fmt::Debug;
 use std::hash::Hash;

@@ -1,12 +1,12 @@
 //! The link-layer addresses of the interface and of each destination, from the kernel's link, routing and neighbor tables.
 //!
 //! Netlink calls can wait for a global kernel lock, so a thread of their own makes them. Until it answers, datagrams go
-//! through the kernel socket. One datagram per refresh goes there too, which makes the kernel resolve or confirm the
-//! neighbor: it does not see AF_XDP traffic. The same thread hears of changes to the tables, and has entries refreshed early.
+//! through the kernel socket. Now and then one datagram for each neighbor goes there too, which makes the kernel
+//! confirm it: the kernel does not see AF_XDP traffic. The same thread hears of changes to the tables, and has entries refreshed early.
 
 use std::collections::HashMap;
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv6Addr};
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SendError, SyncSender};
 use std::time::{Duration, Instant};
 
@@ -21,8 +21,13 @@ use netlink_sys::Socket;
 use super::interface::Interface;
 use super::packet::MacAddress;
 
-const REFRESH_INTERVAL: Duration = Duration::from_secs(3);
-const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// The unit of the times in the cache, which keeps an entry small.
+const TICK_MS: u128 = 100;
+/// How often a neighbor gets a datagram through the kernel.
+const CONFIRMATION_TICK_COUNT: u32 = 30;
+/// How often a destination is looked up again, for the changes that the kernel does not announce, such as ICMP redirects.
+const REFRESH_TICK_COUNT: u32 = 600;
+const RETRY_TICK_COUNT: u32 = 2;
 /// How often the lookup thread reads the kernel's notifications.
 const CHANGE_POLL_INTERVAL: Duration = Duration::from_millis(25);
 const MAX_ENTRY_COUNT: usize = 1 << 16;
@@ -34,10 +39,19 @@ struct NextHop {
     mac: MacAddress,
 }
 
-struct Entry {
-    next_hop: Option<NextHop>,
-    refresh_time: Instant,
+/// A next hop that many destinations may share.
+struct Neighbor {
+    next_hop: NextHop,
+    confirmation_tick: u32,
 }
+
+struct Entry {
+    /// An index into [`NextHopCache::neighbors`], or `NO_NEIGHBOR_INDEX`.
+    neighbor_index: u32,
+    refresh_tick: u32,
+}
+
+const NO_NEIGHBOR_INDEX: u32 = u32::MAX;
 
 enum Update {
     Lookup {
@@ -53,12 +67,48 @@ enum Update {
     },
 }
 
+/// An entry for each destination. With a map for each address family, an IPv4 entry has 12 bytes instead of 28.
+#[derive(Default)]
+struct EntryTable {
+    ipv4: HashMap<u32, Entry, foldhash::fast::RandomState>,
+    ipv6: HashMap<Ipv6Addr, Entry, foldhash::fast::RandomState>,
+}
+
+impl EntryTable {
+    #[inline]
+    fn get(&self, ip: IpAddr) -> Option<&Entry> {
+        match ip {
+            IpAddr::V4(ip) => self.ipv4.get(&ip.to_bits()),
+            IpAddr::V6(ip) => self.ipv6.get(&ip),
+        }
+    }
+
+    fn insert(&mut self, ip: IpAddr, entry: Entry) {
+        match ip {
+            IpAddr::V4(ip) => self.ipv4.insert(ip.to_bits(), entry),
+            IpAddr::V6(ip) => self.ipv6.insert(ip, entry),
+        };
+    }
+
+    fn retain(&mut self, is_kept: impl Fn(&Entry) -> bool) {
+        self.ipv4.retain(|_, entry| is_kept(entry));
+        self.ipv6.retain(|_, entry| is_kept(entry));
+    }
+
+    fn len(&self) -> usize {
+        self.ipv4.len() + self.ipv6.len()
+    }
+}
+
 pub(super) struct NextHopCache {
-    entries: HashMap<IpAddr, Entry, foldhash::fast::RandomState>,
+    entries: EntryTable,
+    neighbors: Vec<Neighbor>,
+    neighbor_indices: HashMap<IpAddr, u32>,
     local_mac: MacAddress,
     requests: SyncSender<IpAddr>,
     updates: Receiver<Update>,
-    now: Instant,
+    start: Instant,
+    tick: u32,
 }
 
 impl NextHopCache {
@@ -70,11 +120,11 @@ impl NextHopCache {
         notification_socket.set_nonblocking(true)?;
         notification_socket.add_membership(libc::RTNLGRP_NEIGH)?;
         notification_socket.add_membership(libc::RTNLGRP_LINK)?;
-        notification_socket.add_membership(if local_ip.is_ipv4() {
-            libc::RTNLGRP_IPV4_ROUTE
-        } else {
-            libc::RTNLGRP_IPV6_ROUTE
-        })?;
+        let groups = match local_ip {
+            IpAddr::V4(_) => [libc::RTNLGRP_IPV4_ROUTE, libc::RTNLGRP_IPV4_RULE],
+            IpAddr::V6(_) => [libc::RTNLGRP_IPV6_ROUTE, libc::RTNLGRP_IPV6_RULE],
+        };
+        groups.into_iter().try_for_each(|group| notification_socket.add_membership(group))?;
         let (requests, request_receiver) = mpsc::sync_channel(MAX_PENDING_LOOKUP_COUNT);
         let (update_sender, updates) = mpsc::sync_channel(MAX_PENDING_LOOKUP_COUNT);
         std::thread::Builder::new().name("next-hop".into()).spawn(move || -> Result<(), SendError<Update>> {
@@ -95,35 +145,63 @@ impl NextHopCache {
                 }
             }
         })?;
-        Ok(Self { entries: HashMap::default(), local_mac: interface.mac, requests, updates, now: Instant::now() })
+        Ok(Self::new(interface.mac, requests, updates))
+    }
+
+    fn new(local_mac: MacAddress, requests: SyncSender<IpAddr>, updates: Receiver<Update>) -> Self {
+        let (entries, neighbors, neighbor_indices) = Default::default();
+        Self { entries, neighbors, neighbor_indices, local_mac, requests, updates, start: Instant::now(), tick: 0 }
     }
 
     /// Reads the clock, the finished lookups and the changes of the kernel's tables. Call it before each batch.
     pub fn update(&mut self) {
-        self.now = Instant::now();
-        for update in self.updates.try_iter() {
+        self.tick = (self.start.elapsed().as_millis() / TICK_MS) as u32;
+        while let Ok(update) = self.updates.try_recv() {
             match update {
                 Update::Lookup { ip, next_hop } => {
-                    let refresh_time = self.now + if next_hop.is_some() { REFRESH_INTERVAL } else { RETRY_INTERVAL };
-                    self.entries.insert(ip, Entry { next_hop, refresh_time });
+                    let (neighbor_index, tick_count) = match next_hop {
+                        Some(next_hop) => (self.insert_neighbor(next_hop), REFRESH_TICK_COUNT),
+                        None => (NO_NEIGHBOR_INDEX, RETRY_TICK_COUNT),
+                    };
+                    self.entries.insert(ip, Entry { neighbor_index, refresh_tick: self.tick + tick_count });
                 }
                 Update::Neighbors(macs) => {
-                    let is_current =
-                        |next_hop: NextHop| macs.get(&next_hop.ip).is_none_or(|mac| *mac == Some(next_hop.mac));
-                    self.entries.retain(|_, entry| entry.next_hop.is_none_or(is_current));
+                    for (ip, mac) in macs {
+                        match (self.neighbor_indices.get(&ip), mac) {
+                            (None, _) => {}
+                            (Some(&index), Some(mac)) => self.neighbors[index as usize].next_hop.mac = mac,
+                            (Some(&index), None) => self.entries.retain(|entry| entry.neighbor_index != index),
+                        }
+                    }
                 }
                 Update::Routes { local_mac } => {
                     self.local_mac = local_mac.unwrap_or(self.local_mac);
-                    self.entries.clear();
+                    self.clear();
                 }
             }
         }
-        if self.entries.len() > MAX_ENTRY_COUNT {
-            self.entries.retain(|_, entry| entry.refresh_time > self.now);
-            if self.entries.len() > MAX_ENTRY_COUNT / 2 {
-                self.entries.clear();
+        if self.entries.len().max(self.neighbors.len()) > MAX_ENTRY_COUNT {
+            self.entries.retain(|entry| entry.refresh_tick > self.tick);
+            if self.entries.len().max(self.neighbors.len()) > MAX_ENTRY_COUNT / 2 {
+                self.clear();
             }
         }
+    }
+
+    fn clear(&mut self) {
+        self.entries.retain(|_| false);
+        self.neighbors.clear();
+        self.neighbor_indices.clear();
+    }
+
+    /// Returns the neighbor's index.
+    fn insert_neighbor(&mut self, next_hop: NextHop) -> u32 {
+        let index = *self.neighbor_indices.entry(next_hop.ip).or_insert_with(|| {
+            self.neighbors.push(Neighbor { next_hop, confirmation_tick: self.tick + CONFIRMATION_TICK_COUNT });
+            self.neighbors.len() as u32 - 1
+        });
+        self.neighbors[index as usize].next_hop = next_hop;
+        index
     }
 
     pub fn get_local_mac(&self) -> MacAddress {
@@ -133,14 +211,24 @@ impl NextHopCache {
     /// Returns `None` if this datagram must go through the kernel.
     #[inline]
     pub fn get_next_hop(&mut self, ip: IpAddr) -> Option<MacAddress> {
-        let entry = self.entries.entry(ip).or_insert(Entry { next_hop: None, refresh_time: self.now });
-        if entry.refresh_time > self.now {
-            return entry.next_hop.map(|next_hop| next_hop.mac);
+        let Some(entry) = self.entries.get(ip).filter(|entry| entry.refresh_tick > self.tick) else {
+            self.request_lookup(ip);
+            return None;
+        };
+        let neighbor = self.neighbors.get_mut(entry.neighbor_index as usize)?;
+        if neighbor.confirmation_tick <= self.tick {
+            neighbor.confirmation_tick = self.tick + CONFIRMATION_TICK_COUNT;
+            return None;
         }
-        entry.refresh_time = self.now + RETRY_INTERVAL;
+        Some(neighbor.next_hop.mac)
+    }
+
+    #[cold]
+    fn request_lookup(&mut self, ip: IpAddr) {
+        self.entries
+            .insert(ip, Entry { neighbor_index: NO_NEIGHBOR_INDEX, refresh_tick: self.tick + RETRY_TICK_COUNT });
         // If the queue is full, the lookup is retried later.
         _ = self.requests.try_send(ip);
-        None
     }
 }
 
@@ -176,7 +264,19 @@ fn read_changes(socket: &Socket, interface_index: u32, local_ip: IpAddr) -> Opti
 
 /// Returns `None` if the route does not lead through the interface, or its neighbor is not resolved.
 fn look_up_next_hop(socket: &Socket, interface_index: u32, local_ip: IpAddr, ip: IpAddr) -> Option<NextHop> {
-    let next_hop_ip = look_up_route(socket, interface_index, local_ip, ip)?;
+    let (_, next_hop_ip) = look_up_route(socket, local_ip, ip).filter(|route| route.0 == interface_index)?;
+    look_up_neighbor(socket, interface_index, next_hop_ip)
+}
+
+/// Returns the index of the interface and the link-layer address to which the kernel now sends from `local_ip` to `ip`.
+pub(super) fn find_link_destination(local_ip: IpAddr, ip: IpAddr) -> io::Result<Option<(u32, MacAddress)>> {
+    let socket = Socket::new(libc::NETLINK_ROUTE)?;
+    Ok(look_up_route(&socket, local_ip, ip).and_then(|(interface_index, next_hop_ip)| {
+        Some((interface_index, look_up_neighbor(&socket, interface_index, next_hop_ip)?.mac))
+    }))
+}
+
+fn look_up_neighbor(socket: &Socket, interface_index: u32, next_hop_ip: IpAddr) -> Option<NextHop> {
     let mut request = NeighbourMessage::default();
     (request.header.family, request.header.ifindex) = (next_hop_ip.into(), interface_index);
     request.attributes = vec![NeighbourAttribute::Destination(next_hop_ip.into())];
@@ -192,8 +292,8 @@ fn get_neighbor_mac(neighbor: &NeighbourMessage) -> Option<MacAddress> {
     })
 }
 
-/// Returns the gateway to `ip`, or `ip` itself if it is on the link.
-fn look_up_route(socket: &Socket, interface_index: u32, local_ip: IpAddr, ip: IpAddr) -> Option<IpAddr> {
+/// Returns the index of the interface to `ip`, and the gateway, or `ip` itself if it is on the link.
+fn look_up_route(socket: &Socket, local_ip: IpAddr, ip: IpAddr) -> Option<(u32, IpAddr)> {
     if ip.is_ipv4() != local_ip.is_ipv4() {
         return None;
     }
@@ -207,8 +307,11 @@ fn look_up_route(socket: &Socket, interface_index: u32, local_ip: IpAddr, ip: Ip
         RouteAttribute::Gateway(RouteAddress::Inet6(ip)) => Some(ip.into()),
         _ => None,
     });
-    let uses_interface = route.attributes.contains(&RouteAttribute::Oif(interface_index));
-    (route.header.kind == RouteType::Unicast && uses_interface).then_some(gateway_ip.unwrap_or(ip))
+    let interface_index = route.attributes.iter().find_map(|attribute| match *attribute {
+        RouteAttribute::Oif(index) => Some(index),
+        _ => None,
+    })?;
+    (route.header.kind == RouteType::Unicast).then_some((interface_index, gateway_ip.unwrap_or(ip)))
 }
 
 /// Sends `request` and returns the reply, or `None` if the kernel reports an error.
@@ -225,5 +328,31 @@ fn decode_message(bytes: &[u8]) -> Option<RouteNetlinkMessage> {
     match NetlinkMessage::deserialize(bytes).ok()?.payload {
         NetlinkPayload::InnerMessage(reply) => Some(reply),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::Ipv4Addr;
+
+    use super::*;
+
+    #[test]
+    fn destinations_behind_one_gateway_share_its_confirmations() {
+        let ((request_sender, requests), (updates, update_receiver)) =
+            (mpsc::sync_channel(100), mpsc::sync_channel(100));
+        let mut cache = NextHopCache::new([1; 6], request_sender, update_receiver);
+        let gateway = NextHop { ip: [192, 0, 2, 1].into(), mac: [2; 6] };
+        let count_kernel_datagrams = |cache: &mut NextHopCache| {
+            (0..100).filter(|&bits| cache.get_next_hop(Ipv4Addr::from_bits(bits).into()).is_none()).count()
+        };
+        assert_eq!(count_kernel_datagrams(&mut cache), 100);
+        requests.try_iter().for_each(|ip| updates.send(Update::Lookup { ip, next_hop: Some(gateway) }).unwrap());
+        cache.update();
+        assert_eq!(count_kernel_datagrams(&mut cache), 0);
+        cache.tick += CONFIRMATION_TICK_COUNT;
+        assert_eq!((count_kernel_datagrams(&mut cache), requests.try_iter().count()), (1, 0));
+        cache.tick += REFRESH_TICK_COUNT;
+        assert_eq!((count_kernel_datagrams(&mut cache), requests.try_iter().count()), (100, 100));
     }
 }

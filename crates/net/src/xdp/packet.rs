@@ -24,7 +24,11 @@ pub(super) fn get_header_bytes(ip: IpAddr) -> usize {
 #[inline]
 fn sum_words(bytes: &[u8]) -> u64 {
     let (words, rest) = bytes.as_chunks::<4>();
-    let last_word = std::array::from_fn(|index| rest.get(index).copied().unwrap_or(0));
+    // The shift replaces a branch on the length, which is unpredictable.
+    let last_word = match bytes.last_chunk() {
+        Some(word) => u32::from_le_bytes(*word).unbounded_shr(32 - 8 * rest.len() as u32).to_le_bytes(),
+        None => std::array::from_fn(|index| rest.get(index).copied().unwrap_or(0)),
+    };
     words.iter().chain([&last_word]).map(|word| u64::from(u32::from_ne_bytes(*word))).sum()
 }
 

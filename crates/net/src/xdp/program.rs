@@ -8,7 +8,7 @@ use std::os::fd::{AsFd, AsRawFd, FromRawFd, OwnedFd};
 use super::driver_limits::describe_remedy;
 use super::interface::Interface;
 use super::packet::{ETHERNET_BYTES, IPV4_ETHER_TYPE, IPV6_ETHER_TYPE, UDP_BYTES, UDP_PROTOCOL, get_header_bytes};
-use super::{XdpError, check_result};
+use super::{XdpError, XdpMode, check_result};
 
 const BPF_MAP_CREATE: i32 = 0;
 const BPF_MAP_UPDATE_ELEM: i32 = 2;
@@ -21,6 +21,8 @@ const BPF_XDP: u32 = 37;
 const BPF_F_XDP_HAS_FRAGS: u32 = 1 << 5;
 const BPF_PSEUDO_MAP_FD: u8 = 1;
 const BPF_FUNC_REDIRECT_MAP: i32 = 51;
+const XDP_FLAGS_SKB_MODE: u32 = 1 << 1;
+const XDP_FLAGS_DRV_MODE: u32 = 1 << 2;
 const XDP_PASS: i32 = 2;
 
 // Opcodes, from the kernel's Documentation/bpf/standardization/instruction-set.rst.
@@ -170,7 +172,9 @@ pub(super) struct RedirectProgram {
 }
 
 impl RedirectProgram {
-    pub fn attach(interface: &Interface, ip: IpAddr, ports: &[u16]) -> Result<Self, XdpError> {
+    /// Attaches in the driver if `mode` is native, and else in the kernel's generic receive path.
+    pub fn attach(interface: &Interface, ip: IpAddr, ports: &[u16], mode: XdpMode) -> Result<Self, XdpError> {
+        let mode_flag = if mode == XdpMode::Native { XDP_FLAGS_DRV_MODE } else { XDP_FLAGS_SKB_MODE };
         let port_count = ports.len() as u32;
         // SAFETY: the attributes follow `union bpf_attr`, and each command returns a new descriptor.
         unsafe {
@@ -183,7 +187,7 @@ impl RedirectProgram {
             let program = load_program(&code, BPF_F_XDP_HAS_FRAGS)
                 .or_else(|_| load_program(&code, 0))
                 .map_err(XdpError::describe("load the XDP program", "CAP_BPF or CAP_NET_ADMIN"))?;
-            let link = call_bpf(BPF_LINK_CREATE, &[program.as_raw_fd() as u32, interface.index, BPF_XDP, 0]);
+            let link = call_bpf(BPF_LINK_CREATE, &[program.as_raw_fd() as u32, interface.index, BPF_XDP, mode_flag]);
             let link = OwnedFd::from_raw_fd(link.map_err(|error| describe_attach_error(interface, error))?);
             Ok(Self { map, port_count, _link: link })
         }

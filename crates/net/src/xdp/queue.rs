@@ -13,7 +13,7 @@ use rustix::thread::{disable_transparent_huge_pages, transparent_huge_pages_are_
 use socket2::{Domain, Socket, Type};
 
 use super::ring::{Mapping, Ring, RingKind};
-use super::{XdpError, check_result};
+use super::{XdpError, XdpMode, check_result};
 use crate::RECEIVE_BATCH_SIZE;
 use crate::udp::set_socket_option;
 
@@ -39,9 +39,9 @@ struct PacketMemory {
 }
 
 impl PacketMemory {
-    fn register(socket: &Socket, socket_count: u32, sender_count: u32, ring_size: u32) -> io::Result<Self> {
+    fn register(socket: &Socket, receiver_count: u32, sender_count: u32, ring_size: u32) -> io::Result<Self> {
         // With enough buffers for every ring, a flooded port cannot starve another one.
-        let receive_buffer_count = socket_count * (ring_size + RECEIVE_BATCH_SIZE as u32);
+        let receive_buffer_count = receiver_count * (ring_size + RECEIVE_BATCH_SIZE as u32);
         let transmit_buffer_count = sender_count * TRANSMIT_RING_SIZE;
         let byte_count = (receive_buffer_count + transmit_buffer_count) as usize * BUFFER_BYTES;
         let mapping = Mapping::create(byte_count.next_multiple_of(HUGE_PAGE_BYTES), None)?;
@@ -90,16 +90,20 @@ pub(super) struct QueueSocket {
 }
 
 /// Opens a socket for each port on a queue, with a receive ring of `ring_size` packets. Only the ports that send on
-/// this queue get transmit buffers.
+/// this queue get transmit buffers, and in [`XdpMode::SendOnly`] none gets receive buffers.
 pub(super) fn open_queue(
     interface_index: u32,
     queue_index: u32,
     is_sender_by_port: &[bool],
     ring_size: u32,
+    mode: XdpMode,
 ) -> Result<Vec<QueueSocket>, XdpError> {
     let mut sockets: Vec<QueueSocket> = Vec::new();
     let socket_count = is_sender_by_port.len() as u32;
     let sender_count = is_sender_by_port.iter().copied().map(u32::from).sum();
+    let receiver_count = if mode == XdpMode::SendOnly { 0 } else { socket_count };
+    // In zero-copy mode the driver would receive all of the queue's traffic into this memory.
+    let copy_flag = if mode == XdpMode::Native { 0 } else { libc::XDP_COPY };
     for _ in 0..socket_count {
         let describe_error = XdpError::describe("create an AF_XDP socket", "CAP_NET_RAW");
         let socket =
@@ -107,7 +111,7 @@ pub(super) fn open_queue(
         let memory = match sockets.first() {
             Some(first) => first.memory.clone(),
             None => Arc::new(
-                PacketMemory::register(&socket, socket_count, sender_count, ring_size)
+                PacketMemory::register(&socket, receiver_count, sender_count, ring_size)
                     .map_err(XdpError::describe("lock the packet memory", "CAP_IPC_LOCK or a higher RLIMIT_MEMLOCK"))?,
             ),
         };
@@ -118,7 +122,7 @@ pub(super) fn open_queue(
         _ = set_socket_option(&socket, libc::SOL_XDP, XDP_MAX_TX_SKB_BUDGET, &TRANSMIT_RING_SIZE);
         let address = libc::sockaddr_xdp {
             sxdp_family: libc::AF_XDP as _,
-            sxdp_flags: if sockets.is_empty() { 0 } else { libc::XDP_SHARED_UMEM },
+            sxdp_flags: if sockets.is_empty() { copy_flag } else { libc::XDP_SHARED_UMEM },
             sxdp_ifindex: interface_index,
             sxdp_queue_id: queue_index,
             sxdp_shared_umem_fd: sockets.first().map_or(0, |first| first.socket.as_raw_fd() as u32),

@@ -3,6 +3,7 @@
 use std::io;
 use std::net::SocketAddr;
 
+use framelog_cluster::RegistryEvent;
 use framelog_protocol::DatagramQueue;
 use framelog_room::Stage;
 
@@ -29,11 +30,20 @@ pub trait Io {
     /// Passes one batch from the client socket to `handle_datagram`. Returns whether datagrams may be left.
     fn receive_client_datagrams(&mut self, handle_datagram: impl FnMut(SocketAddr, &[u8])) -> io::Result<bool>;
 
+    /// Makes the client socket drop arrivals while about `datagram_count` datagrams wait. `None` lifts the limit.
+    fn limit_client_queue(&mut self, _datagram_count: Option<usize>) {}
+
     /// Passes the oldest API request or other command to `node` or `driver`. Returns false if there is none.
     fn handle_command(&mut self, now_us: u64, node: &mut Node, driver: &mut Driver) -> bool;
 
     /// Tells `node` of the batches that have become durable, and the WAL of those that `node` has released.
     fn exchange_wal_progress(&mut self, now_us: u64, node: &mut Node);
+
+    /// Returns the oldest event from the server's registry driver, whose arrival must cause a turn.
+    fn poll_registry_event(&mut self) -> Option<RegistryEvent>;
+
+    /// Passes on the commands of [`Node::take_registry_commands`], if the registry driver can take them.
+    fn send_registry_commands(&mut self, node: &mut Node);
 
     /// Sends and clears `datagrams`.
     fn send_peer_datagrams(&mut self, datagrams: &mut DatagramQueue);

@@ -26,6 +26,8 @@ struct ScriptedIo {
     /// Each read of the client socket yields `client_batch_count` copies of it.
     client_datagram: Vec<u8>,
     client_batch_count: usize,
+    /// Unless it is 0, the peer socket is never empty, and each read takes this long.
+    peer_read_us: u64,
     calls: Vec<Call>,
 }
 
@@ -36,7 +38,8 @@ impl Io for ScriptedIo {
 
     fn receive_peer_datagrams(&mut self, _: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<bool> {
         self.calls.push(Call::ReceivePeer);
-        Ok(false)
+        self.now_us += self.peer_read_us;
+        Ok(self.peer_read_us > 0)
     }
 
     fn receive_client_datagrams(&mut self, mut handle_datagram: impl FnMut(SocketAddr, &[u8])) -> io::Result<bool> {
@@ -66,6 +69,12 @@ impl Io for ScriptedIo {
     fn submit_wal_batch(&mut self, _: u64, _: u64, _: &mut Node) {
         self.calls.push(Call::SubmitBatch);
     }
+
+    fn poll_registry_event(&mut self) -> Option<framelog_cluster::RegistryEvent> {
+        None
+    }
+
+    fn send_registry_commands(&mut self, _: &mut Node) {}
 
     fn start_file_job(&mut self, _: &mut Node) {}
 
@@ -100,7 +109,7 @@ fn a_start_answers_all_waiting_clients_before_the_first_turn() {
 }
 
 #[test]
-fn only_a_stall_inside_a_turn_repeats_the_read_of_the_peer_socket() {
+fn only_a_stall_inside_an_idle_turn_repeats_the_read_of_the_peer_socket() {
     for (stall_us, expected_call) in [(STALL_THRESHOLD_US, Call::Advance), (STALL_THRESHOLD_US + 1, Call::ReceivePeer)]
     {
         let (mut driver, mut node, mut io) = create_node();
@@ -109,6 +118,14 @@ fn only_a_stall_inside_a_turn_repeats_the_read_of_the_peer_socket() {
         driver.finish_turn(&mut node, &mut io).unwrap();
         assert_eq!(io.calls[0], expected_call);
     }
+}
+
+#[test]
+fn a_backlog_of_peer_datagrams_delays_no_heartbeat_by_10_ms() {
+    let (mut driver, mut node, mut io) = create_node();
+    io.peer_read_us = 1000;
+    assert_eq!(driver.run_turn(&mut node, &mut io).unwrap(), NextTurn::Now);
+    assert!(io.now_us < 10_000 && io.calls.contains(&Call::SendPeer), "the turn took {} µs", io.now_us);
 }
 
 #[test]
@@ -131,8 +148,24 @@ fn a_busy_driver_reads_the_client_socket_once_a_millisecond() {
         driver.run_turn(&mut node, &mut io).unwrap();
     }
     (io.now_us, io.calls) = (200_500, Vec::new());
-    assert_eq!(driver.run_turn(&mut node, &mut io).unwrap(), NextTurn::At(201_000));
+    assert_eq!(driver.run_turn(&mut node, &mut io).unwrap(), NextTurn::OnSync { deadline_us: 201_000 });
     assert_eq!(io.calls[..2], [Call::ReceivePeer, Call::Advance]);
+    (io.now_us, io.calls) = (201_000, Vec::new());
+    driver.run_turn(&mut node, &mut io).unwrap();
+    assert_eq!(io.calls[..4], [Call::ReceivePeer, Call::ReceiveClient, Call::ReceivePeer, Call::Advance]);
+}
+
+#[test]
+fn a_saturated_driver_does_not_wake_for_a_sync() {
+    let (mut driver, mut node, mut io) = create_node();
+    io.client_batch_count = 50;
+    for start_us in (0..=200_000).step_by(2000) {
+        io.now_us = start_us;
+        driver.begin_turn(&mut node, &mut io).unwrap();
+        io.now_us += 1900;
+        let next_turn = driver.finish_turn(&mut node, &mut io).unwrap();
+        assert!(start_us < 100_000 || matches!(next_turn, NextTurn::At(_)), "{next_turn:?} after {start_us} us");
+    }
 }
 
 #[test]

@@ -19,12 +19,19 @@ impl Node {
         let Some(slot) = self.rooms.get_slot(index).filter(|slot| slot.room.get_replica().is_voter(local_id)) else {
             return;
         };
-        let heard_seats = slot.room.get_heard_seats(now_us.saturating_sub(PLAYER_SILENCE_TIMEOUT_US));
+        // Silence says nothing about the address if the local socket drops datagrams, or one machine's link may.
+        if self.context.degradation.get_client_queue_limit().is_some()
+            || slot.room.has_remote_colocated_players(&self.context.get_host(slot.room_id))
+        {
+            slot.unreached_cycle_count = 0;
+            return;
+        }
+        let seats_in_contact = slot.room.get_seats_in_contact(now_us.saturating_sub(PLAYER_SILENCE_TIMEOUT_US));
         let player_count = slot.get_summary().iter_playing_players().count();
-        let unheard_count =
-            slot.get_summary().iter_playing_players().filter(|seats| !seats.is_subset(heard_seats)).count();
-        self.reachability.record_playing_players(player_count, unheard_count);
-        slot.unreached_cycle_count = match heard_seats.is_empty() {
+        let no_contact_count =
+            slot.get_summary().iter_playing_players().filter(|seats| !seats.is_subset(seats_in_contact)).count();
+        self.reachability.record_playing_players(player_count, no_contact_count);
+        slot.unreached_cycle_count = match seats_in_contact.is_empty() {
             true => slot.unreached_cycle_count.saturating_add(u8::from(player_count > 0)),
             false => 0,
         };

@@ -1,11 +1,11 @@
-//! The client datagrams that belong to no connection: hellos, and those of a connection that is gone.
+//! The client datagrams that belong to no connection: pings, hellos, and those of a connection that is gone.
 
 use std::net::SocketAddr;
 
 use framelog_peer::PeerMessage;
 use framelog_protocol::{
     ConnectionId, DecodeError, GatewayHeader, Hello, HelloReply, Member, OpenError, Refusal, RoomId,
-    UPSTREAM_OVERHEAD_BYTES, encode_unknown_secret_notice, encode_version_mismatch,
+    UPSTREAM_OVERHEAD_BYTES, encode_pong, encode_unknown_secret_notice, encode_version_mismatch,
 };
 use framelog_replica_manager::Action;
 use framelog_replica_manager::must_refuse_clients;
@@ -28,6 +28,15 @@ impl Node {
         self.context.counters.rejected_client_datagram_total += 1;
     }
 
+    #[cold]
+    pub(super) fn handle_ping(&mut self, source: SocketAddr, datagram: &[u8]) -> Result<(), OpenError> {
+        let pong = encode_pong(datagram)?;
+        if self.context.take_ping_budget() {
+            self.context.client_datagrams.push(source, &pong);
+        }
+        Ok(())
+    }
+
     /// Returns false if this node has no replica of the room.
     fn deliver_hello(&mut self, now_us: u64, source: SocketAddr, hello: &Hello) -> bool {
         let Some(index) = self.rooms.find_index(hello.room_id) else { return false };
@@ -40,7 +49,7 @@ impl Node {
     }
 
     pub(super) fn handle_hello(&mut self, now_us: u64, source: SocketAddr, datagram: &[u8]) -> Result<(), OpenError> {
-        let hello = Hello::open(&self.context.key_ring, datagram).inspect_err(|error| {
+        let mut hello = Hello::open(&self.context.key_ring, datagram).inspect_err(|error| {
             if matches!(error, OpenError::Malformed(DecodeError::UnsupportedVersion { .. })) {
                 self.context.client_datagrams.push(source, &encode_version_mismatch());
             } else if *error == OpenError::UnknownKey
@@ -51,6 +60,8 @@ impl Node {
             }
         })?;
         let room_id = hello.room_id;
+        // It still counts as a contact, so the seat is kept until the client's next attempt.
+        hello.is_contact_only = hello.is_contact_only || !self.context.take_handshake_budget(room_id);
         let is_lost =
             self.rooms.find_room(room_id).is_some_and(|room| must_refuse_clients(now_us, &self.cluster, room_id, room));
         if !is_lost && self.deliver_hello(now_us, source, &hello) {

@@ -1,6 +1,5 @@
 //! Finding out which boot of which cluster's node is at a peer address.
 
-use framelog_cluster::HandshakeOutcome;
 use framelog_peer::HandshakeEvent;
 
 use super::Node;
@@ -12,18 +11,13 @@ impl Node {
         let transport = &mut self.context.transport;
         match transport.poll_handshake_event() {
             Some(HandshakeEvent::Misdirected { link_id, sender_address }) => {
-                transport.send_handshake(sender_address, link_id, &self.cluster.encode_introduction(now_us));
+                transport.send_handshake(sender_address, link_id, &self.cluster.encode_introduction());
             }
             Some(HandshakeEvent::Received { link_id, bytes }) => {
-                let address = transport.find_link_address(link_id);
-                match self.cluster.handle_handshake(now_us, address, &bytes).zip(address) {
-                    Some((HandshakeOutcome::Accepted(boot_id), address)) => {
-                        transport.bind_link(now_us, address, boot_id)
-                    }
-                    Some((HandshakeOutcome::Rejected(bytes), address)) => {
-                        transport.send_handshake(address, link_id, &bytes)
-                    }
-                    None => {}
+                if let Some(boot_id) = self.cluster.handle_handshake(now_us, &bytes)
+                    && let Some(address) = transport.find_link_address(link_id)
+                {
+                    transport.bind_link(now_us, address, boot_id);
                 }
             }
             None => {}

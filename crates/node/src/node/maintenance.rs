@@ -8,26 +8,27 @@ use framelog_protocol::RoomId;
 use framelog_replica_manager::ReplicaManager;
 use framelog_replica_manager::must_refuse_clients;
 
+pub(super) use self::expiry::ENDED_ROOM_LIFETIME_US;
 use super::Node;
 use crate::history_host::HistoryHost;
+use crate::room_activity::{FIXED_STATE_BYTES, RoomTotals, STEPS_PER_CYCLE};
 use crate::room_table::SlotIndex;
 
 const STEP_INTERVAL_US: u64 = 20_000;
-/// Every room is visited once in this many steps, which is once a second.
-const STEPS_PER_CYCLE: u32 = 50;
 /// The room state that one step writes again, and the WAL backlog above which it writes none.
 const REWRITE_STEP_BYTES: usize = 128 << 10;
-/// The size in the WAL of a tombstone, or of a replica beside its entries.
-const FIXED_STATE_BYTES: u64 = 256;
+/// The idle rooms that one step visits, and the tombstones that it deletes: 10,000 a second.
+const MAX_EXPIRY_STEP_COUNT: usize = 200;
 
 #[derive(Debug, Default)]
 pub(super) struct Maintenance {
     next_step_us: u64,
     next_offline_cycle_us: Option<u64>,
     step_index: u32,
+    cycle_start_us: u64,
     /// The size of all rooms' state, as of the previous cycle.
     state_bytes: Option<u64>,
-    /// The same for the rooms visited so far in this cycle.
+    /// The same for the rooms that have stayed active at their visit in this cycle.
     visited_state_bytes: u64,
     visited_load: MeasuredLoad,
     disk_growth_bytes: u64,
@@ -55,21 +56,13 @@ impl Node {
         }
         self.maintenance.next_step_us = now_us + STEP_INTERVAL_US;
         self.context.has_rejoined_cluster =
-            self.context.has_rejoined_cluster || self.cluster.find_unheard_server().is_none();
-        for index in (self.maintenance.step_index..self.rooms.get_index_limit()).step_by(STEPS_PER_CYCLE as usize) {
-            self.maintain_room(index);
-            self.inspect_history(index);
-            self.update_room_priority(index);
-            if let Some(room_id) = self.rooms.get_slot(index).map(|slot| slot.room_id) {
-                self.run_manager(|manager, view, cluster| manager.move_misplaced_replica(view, cluster, room_id));
-            }
-            self.check_player_contact(index);
-            self.contact_restarted_nodes(index);
-        }
+            self.context.has_rejoined_cluster || self.cluster.has_discovered_most_servers();
+        self.context.forgotten_server_ids.retain(|server_id| self.cluster.is_server_forgotten(*server_id));
+        self.visit_rooms();
         // A former member that has restarted with an old disk may be about to recover its old configuration.
         let fingerprint = self.cluster.get_view_fingerprint();
         if std::mem::replace(&mut self.maintenance.view_fingerprint, fingerprint) != fingerprint {
-            for index in 0..self.rooms.get_index_limit() {
+            for index in self.rooms.list_active_indices() {
                 if !self.rooms.scheduler.is_background(index) {
                     self.contact_restarted_nodes(index);
                 }
@@ -78,10 +71,13 @@ impl Node {
         }
         self.maintenance.step_index = (self.maintenance.step_index + 1) % STEPS_PER_CYCLE;
         if self.maintenance.step_index == 0 {
+            self.context.forgotten_server_ids = self.cluster.list_forgotten_servers();
+            self.postpone_tombstone_expiries();
             self.finish_cycle();
             self.history.collect_garbage(&mut HistoryHost { context: &mut self.context, rooms: &mut self.rooms });
             self.notify_former_members_of_ended_rooms();
         }
+        self.delete_expired_tombstones();
         self.context.transport.remove_idle_links(now_us);
         self.update_client_address_state();
         self.update_condition();
@@ -113,10 +109,51 @@ impl Node {
         }
         self.maintenance.next_offline_cycle_us = Some(next_cycle_us);
         self.apply_restored_logs();
+        self.cluster.delete_overdue_records(self.context.now_us);
         (0..self.rooms.get_index_limit()).for_each(|index| self.retire_expired_room(index));
         self.history.collect_garbage(&mut HistoryHost { context: &mut self.context, rooms: &mut self.rooms });
         self.history
             .advance_retired_files(|_| None, &mut HistoryHost { context: &mut self.context, rooms: &mut self.rooms });
+    }
+
+    fn visit_rooms(&mut self) {
+        for index in self.rooms.activity.list_active_in_step(self.maintenance.step_index) {
+            self.visit_room(index);
+            self.measure_room(index);
+        }
+        for _ in 0..MAX_EXPIRY_STEP_COUNT {
+            let Some(index) = self.rooms.activity.find_due_room(self.context.now_us) else { break };
+            self.rooms.activate_room(index);
+            self.visit_room(index);
+        }
+    }
+
+    fn visit_room(&mut self, index: SlotIndex) {
+        self.maintain_room(index);
+        self.inspect_history(index);
+        if let Some(room_id) = self.rooms.get_slot(index).map(|slot| slot.room_id) {
+            self.run_manager(|manager, view, cluster| manager.move_misplaced_replica(view, cluster, room_id));
+        }
+        self.check_player_contact(index);
+        self.contact_restarted_nodes(index);
+        self.update_room_priority(index);
+        if let Some(room_id) =
+            self.rooms.get_slot(index).map(|slot| slot.room_id).filter(|_| self.rooms.activity.is_idle(index))
+        {
+            self.history
+                .inspect_idle_room(room_id, &mut HistoryHost { context: &mut self.context, rooms: &mut self.rooms });
+        }
+    }
+
+    /// Adds the room to the cycle's load and state size, unless it is idle.
+    fn measure_room(&mut self, index: SlotIndex) {
+        let Some(room) = self.rooms.get_room(index).filter(|_| !self.rooms.activity.is_idle(index)) else { return };
+        if let Some(history) = room.get_history() {
+            let other_count = room.get_connection_count().saturating_sub(history.get_seats().len());
+            let spectator_count = if room.has_active_spectators() { other_count } else { 0 };
+            self.maintenance.visited_load.add_replica(history, room.get_replica().is_leader(), spectator_count);
+        }
+        self.maintenance.visited_state_bytes += RoomTotals::from_room(room).get_state_bytes();
     }
 
     fn maintain_room(&mut self, index: SlotIndex) {
@@ -137,29 +174,23 @@ impl Node {
             room.get_ended_us().is_some()
                 && room.get_replica().get_members().all(|member| is_local_or_departed(member.id.node_id)),
         );
-        if let Some(history) = room.get_history() {
-            let other_count = room.get_connection_count().saturating_sub(history.get_seats().len());
-            let spectator_count = if room.has_active_spectators() { other_count } else { 0 };
-            self.maintenance.visited_load.add_replica(history, room.get_replica().is_leader(), spectator_count);
-        }
         self.context.monitor_contacts(room.get_replica());
-        let replica = room.get_replica();
-        self.maintenance.visited_state_bytes +=
-            (replica.get_log().get_tail_byte_count() + replica.count_attachment_bytes()) as u64 + FIXED_STATE_BYTES;
         self.retire_expired_room(index);
     }
 
+    /// Only the end of a cycle postpones expiries, so a tombstone is deleted once it was due by then.
+    fn delete_expired_tombstones(&mut self) {
+        let expired = std::iter::from_fn(|| self.rooms.tombstones.pop_expired(self.maintenance.cycle_start_us));
+        for (room_id, slot) in expired.take(MAX_EXPIRY_STEP_COUNT) {
+            self.context.wal.record_deletion(slot.logical_time);
+            self.context.wal.move_base(room_id, Some(slot.wal_base_sequence), None);
+        }
+    }
+
     fn finish_cycle(&mut self) {
-        self.postpone_tombstone_expiries();
-        let context = &mut self.context;
-        self.rooms.tombstones.retain(|room_id, slot| {
-            let is_expired = context.now_us >= slot.expiry_us;
-            if is_expired {
-                context.wal.record_deletion(slot.logical_time);
-                context.wal.move_base(*room_id, Some(slot.wal_base_sequence), None);
-            }
-            !is_expired
-        });
+        self.maintenance.cycle_start_us = self.context.now_us;
+        let (context, idle_totals) = (&mut self.context, self.rooms.activity.get_idle_totals());
+        self.maintenance.visited_load.add_ended_replicas(idle_totals.room_count);
         context.transport.release_unused_memory(context.now_us);
         self.manager.remove_expired_records(context.now_us);
         self.locations.finish_cycle(context.now_us);
@@ -170,8 +201,9 @@ impl Node {
         self.maintenance.disk_growth_bytes = load.get_disk_growth_bytes() * threads.count() as u64;
         self.cluster.get_node_report().measured_load = load;
         let tombstone_bytes = self.rooms.tombstones.len() as u64 * FIXED_STATE_BYTES;
-        self.maintenance.state_bytes =
-            Some(std::mem::take(&mut self.maintenance.visited_state_bytes) + tombstone_bytes);
+        self.maintenance.state_bytes = Some(
+            std::mem::take(&mut self.maintenance.visited_state_bytes) + idle_totals.get_state_bytes() + tombstone_bytes,
+        );
     }
 
     fn update_condition(&mut self) {

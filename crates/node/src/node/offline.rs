@@ -39,7 +39,7 @@ impl Node {
     pub fn count_live_rooms(&mut self, now_us: u64) -> usize {
         self.begin_call(now_us);
         self.apply_restored_logs();
-        self.get_metrics().live_replica_count
+        self.rooms.iter().filter(|slot| slot.room.get_ended_us().is_none()).count()
     }
 
     pub fn get_boot_id(&self) -> BootId {
@@ -97,6 +97,7 @@ impl Node {
             let Some(room_id) = slot.map(|slot| slot.room_id) else { continue };
             while self.cluster.needs_entries(room_id) {
                 if self.cluster.is_archive_disk_full() {
+                    self.cluster.delete_overdue_records(now_us);
                     wait_for_space(Duration::from_micros(STEP_INTERVAL_US));
                     deadline_us += STEP_INTERVAL_US;
                 } else if now_us > deadline_us {

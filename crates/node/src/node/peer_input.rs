@@ -6,7 +6,7 @@ use framelog_peer::PeerMessage;
 use framelog_protocol::{DecodeError, Member, MemberId, OpenError, Reader, RoomId};
 use framelog_replica_manager::RepairMessage;
 use framelog_replication::{AppendBatch, Envelope, Replica, RoomState};
-use framelog_room::{Room, Stage};
+use framelog_room::Room;
 
 use super::Node;
 
@@ -14,7 +14,7 @@ impl Node {
     /// Takes in a datagram from the peer socket, which it decrypts in place.
     pub fn handle_peer_datagram(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) {
         self.begin_call(now_us);
-        if !self.context.wal.is_boot_durable() || self.context.transport.is_rolled_back() {
+        if !self.has_peer_contact() {
             return;
         }
         let Err(error) = self.handle_peer_messages(now_us, datagram) else { return self.advance_handshake(now_us) };
@@ -53,10 +53,10 @@ impl Node {
                     target = (member_id.node_id == local_id.node_id).then_some(member_id)
                 }
                 (PeerMessage::AppendBatch(bytes), Some(target)) if target == local_id => {
-                    result = self.handle_append_batch(now_us, sender, bytes)
+                    result = self.handle_append_batch(sender, bytes)
                 }
                 (PeerMessage::BatchAcknowledgement(bytes), Some(target)) if target == local_id => {
-                    result = self.handle_batch_acknowledgement(now_us, sender.id, bytes)
+                    result = self.handle_batch_acknowledgement(sender.id, bytes)
                 }
                 (PeerMessage::Log(room_id, bytes), Some(target)) => {
                     self.handle_log_message(
@@ -93,39 +93,17 @@ impl Node {
         Ok(datagram_result?)
     }
 
-    fn handle_append_batch(&mut self, now_us: u64, sender: &Member, bytes: &[u8]) -> Result<(), DecodeError> {
+    fn handle_append_batch(&mut self, sender: &Member, bytes: &[u8]) -> Result<(), DecodeError> {
         let batch = AppendBatch::decode(bytes)?;
-        let indices = batch.get_appends().iter().map(|append| append.handle.get_slot_index());
-        self.rooms.prefetch_rooms(indices.clone(), Stage::Replicate);
-        self.context.wal.load_short_ids(self.rooms.get_room_ids(indices));
-        let acknowledgement = batch.apply(|append| {
-            let mut is_accepted = false;
-            self.rooms.update_room(append.handle.get_slot_index(), &mut self.context, |room, host| {
-                is_accepted = room.update_replica(now_us, host, |replica, host| {
-                    replica.handle_short_append(now_us, sender.id, append, host)
-                });
-            });
-            is_accepted
-        });
+        self.rooms.prefetch_appends(batch.get_appends());
+        let acknowledgement = batch.apply(|append| self.rooms.handle_append(sender.id, append, &mut self.context));
         self.context.batches.acknowledgements.push(self.context.wal.get_newest_sequence(), sender, acknowledgement);
         Ok(())
     }
 
-    fn handle_batch_acknowledgement(
-        &mut self,
-        now_us: u64,
-        sender_id: MemberId,
-        bytes: &[u8],
-    ) -> Result<(), DecodeError> {
+    fn handle_batch_acknowledgement(&mut self, sender_id: MemberId, bytes: &[u8]) -> Result<(), DecodeError> {
         let appends = self.context.batches.sender.handle_acknowledgement(sender_id, bytes)?;
-        self.rooms.prefetch_rooms(appends.iter().map(|append| append.slot_index), Stage::Replicate);
-        for append in &appends {
-            self.rooms.update_room(append.slot_index, &mut self.context, |room, host| {
-                room.update_replica(now_us, host, |replica, host| {
-                    replica.handle_append_result(now_us, sender_id, append, host)
-                })
-            });
-        }
+        self.rooms.handle_append_results(sender_id, &appends, &mut self.context);
         Ok(())
     }
 
@@ -144,7 +122,9 @@ impl Node {
             let host = &mut self.context.get_host(room_id);
             let state = match self.rooms.tombstones.get_mut(&room_id) {
                 Some(slot) => {
-                    slot.tombstone.handle_message(now_us, envelope, host).map(Box::new).map(RoomState::Replica)
+                    let replica = slot.tombstone.handle_message(now_us, envelope, host);
+                    self.rooms.tombstones.index_former_members(room_id);
+                    replica.map(Box::new).map(RoomState::Replica)
                 }
                 None if is_refusing_replicas => None,
                 None => Replica::handle_unknown_room(now_us, envelope, host),
@@ -168,7 +148,9 @@ impl Node {
             && let Some(slot) = self.rooms.get_slot(index)
         {
             slot.room.handle_room_message(now_us, sender, bytes, &mut self.context.get_host(room_id))?;
-            self.rooms.mark_pending(index);
+            if !(slot.room.is_passive_message(now_us, bytes) && self.rooms.is_dense()) {
+                self.rooms.mark_pending(index);
+            }
         }
         Ok(())
     }

@@ -6,29 +6,43 @@ use framelog_protocol::{ConnectionId, DatagramQueue, GatewayHeader, OpenError, P
 use framelog_room::{CONNECTION_SERIAL_BITS, Stage};
 
 use super::Node;
+use crate::degradation::{Degradation, WindowLoad};
+use crate::prefetch_pipeline::iter_rounds;
 
 /// While this many datagrams wait for the client socket, about 2 ms of work, rooms are queued instead of adding more.
-/// An overloaded node so sends several frames in one datagram, and keeps reading inputs. See journal/overload-cliff.md.
+/// An overloaded node so sends several frames in one datagram, and keeps reading inputs. See
+/// journal/scale/overload-cliff.md.
 const MAX_QUEUED_CLIENT_DATAGRAM_COUNT: usize = 256;
 /// One turn's deliveries may always make up the queue's length divided by this, because replies to hellos and spectators
 /// can fill the queue by themselves. A driver sends a larger share in each turn, so the queue stays bounded.
 const MIN_DELIVERY_SHARE_DIVISOR: usize = 5;
 
-/// The rooms of a stage whose cache misses overlap.
-const PREFETCH_BATCH_COUNT: usize = 16;
+/// How many datagrams, and how many rooms of a stage, take longer than a cache miss.
+const DATAGRAM_PREFETCH_DISTANCE: usize = 4;
+const ROOM_PREFETCH_DISTANCE: usize = 2;
 
 impl Node {
     /// Takes in and clears a batch of datagrams, each with its source. Their cache misses overlap, so this is faster
     /// than [`Node::handle_client_datagram`] for each.
     pub fn handle_client_datagrams(&mut self, now_us: u64, datagrams: &mut DatagramQueue) {
-        let connection_ids = || datagrams.iter().filter_map(|(_, datagram)| ConnectionId::from_datagram(datagram).ok());
-        connection_ids().for_each(|id| self.rooms.prefetch_slot(id.0 >> CONNECTION_SERIAL_BITS, Stage::Sequence));
-        for id in connection_ids() {
-            self.rooms.get_room(id.0 >> CONNECTION_SERIAL_BITS).inspect(|room| room.prefetch_connection(id));
-        }
-        for index in 0..datagrams.len() {
-            let (source, datagram) = datagrams.get_mut(index).expect("the index is below the length");
-            self.handle_client_datagram(now_us, source, datagram);
+        let mut prefetched_index = None;
+        for [room_index, connection_index, work_index] in iter_rounds(datagrams.len(), DATAGRAM_PREFETCH_DISTANCE) {
+            let mut read_header = |index: Option<usize>| {
+                let (_, datagram) = datagrams.get_mut(index?)?;
+                let id = ConnectionId::from_datagram(datagram).ok()?;
+                Some((id.0 >> CONNECTION_SERIAL_BITS, id, datagram.len()))
+            };
+            if let Some((slot_index, ..)) = read_header(room_index)
+                && prefetched_index.replace(slot_index) != Some(slot_index)
+            {
+                self.rooms.prefetch_slot(slot_index, Stage::Sequence);
+            }
+            if let Some((slot_index, id, byte_count)) = read_header(connection_index) {
+                self.rooms.get_room(slot_index).inspect(|room| room.prefetch_connection(id, byte_count));
+            }
+            if let Some((source, datagram)) = work_index.and_then(|index| datagrams.get_mut(index)) {
+                self.handle_client_datagram(now_us, source, datagram);
+            }
         }
         datagrams.clear();
     }
@@ -55,6 +69,7 @@ impl Node {
     fn dispatch_client_datagram(&mut self, now_us: u64, source: SocketAddr, datagram: &mut [u8]) {
         let result = match PacketKind::from_datagram(datagram) {
             Some(PacketKind::Hello) => self.handle_hello(now_us, source, datagram),
+            Some(PacketKind::Ping) => self.handle_ping(source, datagram),
             None if self.reachability.handle_probe(datagram) => Ok(()),
             _ => self.handle_upstream(now_us, source, datagram),
         };
@@ -87,6 +102,20 @@ impl Node {
         self.context.client_queue.finish_read(now_us, has_backlog);
     }
 
+    /// Lets deliveries queue `datagram_count` datagrams, if that exceeds their usual limit.
+    pub(crate) fn set_delivery_quota(&mut self, datagram_count: usize) {
+        self.context.delivery_quota = datagram_count;
+    }
+
+    /// Takes in the `load` of the event loop's latest window.
+    pub fn record_window(&mut self, load: WindowLoad) {
+        self.context.record_window(load);
+    }
+
+    pub(crate) fn get_degradation(&self) -> &Degradation {
+        &self.context.degradation
+    }
+
     /// Runs due timers and everything that the handlers have made due.
     pub fn advance(&mut self, now_us: u64) {
         self.advance_with(now_us, |_, run_stage| _ = run_stage());
@@ -103,10 +132,12 @@ impl Node {
         }
         let stall_us = context.health.add_lateness(now_us.saturating_sub(self.expected_advance_us));
         if stall_us > 0 {
+            context.health.record_stall(now_us, stall_us);
             context.detector.handle_local_stall(now_us, stall_us);
         }
         context.detector.advance(now_us, &mut context.transport);
         self.notify_liveness_changes();
+        self.start_queued_liveness_changes();
         self.rooms.scheduler.fire_timers(now_us);
         self.run_maintenance();
         let mut delivered_count = 0;
@@ -148,17 +179,15 @@ impl Node {
 
     #[inline(always)]
     fn run_queued_rooms(&mut self, stage: Stage, delivered_count: &mut usize) -> usize {
-        let (now_us, mut prefetched_count, mut room_count) = (self.context.now_us, 0, 0);
+        let (now_us, mut room_count) = (self.context.now_us, 0);
+        let queue = self.rooms.scheduler.get_queue(stage);
+        queue.iter().take(2 * ROOM_PREFETCH_DISTANCE).for_each(|index| self.rooms.prefetch_slot(*index, stage));
+        queue.iter().take(ROOM_PREFETCH_DISTANCE).for_each(|index| self.rooms.prefetch_heap(*index, stage));
         while self.can_run_stage(stage, *delivered_count) {
-            if prefetched_count == 0 {
-                let indices = self.rooms.scheduler.get_queue(stage).iter().copied().take(PREFETCH_BATCH_COUNT);
-                prefetched_count = indices.len();
-                self.rooms.prefetch_rooms(indices.clone(), stage);
-                if stage == Stage::Sequence {
-                    self.context.wal.load_short_ids(self.rooms.get_room_ids(indices));
-                }
-            }
-            (prefetched_count, room_count) = (prefetched_count - 1, room_count + 1);
+            let queue = self.rooms.scheduler.get_queue(stage);
+            queue.get(2 * ROOM_PREFETCH_DISTANCE).inspect(|index| self.rooms.prefetch_slot(**index, stage));
+            queue.get(ROOM_PREFETCH_DISTANCE).inspect(|index| self.rooms.prefetch_heap(**index, stage));
+            room_count += 1;
             let index = self.rooms.scheduler.pop_room(stage).expect("the queue is not empty");
             let queued_count = self.context.client_datagrams.len();
             self.rooms.update_room(
@@ -181,7 +210,7 @@ impl Node {
         let queued_count = self.context.client_datagrams.len();
         !self.rooms.scheduler.get_queue(stage).is_empty()
             && (stage != Stage::Deliver
-                || queued_count < MAX_QUEUED_CLIENT_DATAGRAM_COUNT
+                || queued_count < MAX_QUEUED_CLIENT_DATAGRAM_COUNT.max(self.context.delivery_quota)
                 || delivered_count * MIN_DELIVERY_SHARE_DIVISOR < queued_count)
     }
 }

@@ -287,7 +287,7 @@ fn restart_nodes<const COUNT: usize>(world: &mut World) {
 fn a_backfill_keeps_the_checksums_of_a_seat_that_has_left() {
     fn reopen_seat(world: &mut World) {
         let (room_id, seat) = (world.get_room().room_id, world.players.len() - 1);
-        world.call_api(ApiRequest::CreateSeatToken { room_id, seat, is_backfill: true });
+        world.call_api(ApiRequest::CreateSeatToken { room_id, seat, is_backfill: true, players: Vec::new() });
     }
     check_comparison_after_leave(reopen_seat);
     check_comparison_after_leave(|world| {
@@ -471,7 +471,8 @@ fn new_player_of_a_differing_seat_decides_a_tie() {
     (world.players[2].desync_frame, world.players[1].desync_frame) = (Some(20), Some(400));
     run_until_frame_count(&mut world, 100);
     world.call_api(ApiRequest::KickSeat { room_id, seat: 2, generation: None });
-    let response = world.call_api(ApiRequest::CreateSeatToken { room_id, seat: 2, is_backfill: true });
+    let response =
+        world.call_api(ApiRequest::CreateSeatToken { room_id, seat: 2, is_backfill: true, players: Vec::new() });
     let ApiResponse::SeatToken { token, .. } = response else { panic!("no token: {response:?}") };
     world.add_player(&token, SessionConfig::default());
     run_until_frame_count(&mut world, 500);

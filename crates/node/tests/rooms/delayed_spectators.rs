@@ -344,8 +344,8 @@ fn forged_acknowledgements_release_no_late_frames() {
             world.players[2].edit_upstream = Box::new(move |message| {
                 let lead_count = if step % 2 == 0 { 8 } else { 0 };
                 (message.acknowledged_length, message.gaps) = (message.acknowledged_length + lead_count, None);
-                message.witness = message.witness.filter(|_| has_forged_receipt);
-                message.witness.iter_mut().for_each(|witness| witness.length += lead_count);
+                message.prefix_report = message.prefix_report.filter(|_| has_forged_receipt);
+                message.prefix_report.iter_mut().for_each(|prefix_report| prefix_report.length += lead_count);
             });
             record_receipt_times(&mut world, 300, &mut times_us);
         }

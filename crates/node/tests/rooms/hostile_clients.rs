@@ -61,8 +61,12 @@ fn false_epochs_start_no_ballot() {
     let mut world = World::with_room(SETTINGS.with_seat_count(3).with_join_timeout_ms(20_000), Vec::new());
     world.add_player(&world.get_token(0), SessionConfig::default());
     report_false_epochs(&mut world, 10_000, 1 << 32);
-    // Entry 0 and two claims. Each ballot would add an entry.
-    assert_eq!(world.players[0].session.get_history().unwrap().get_length(), 3);
+    let (room_id, history) = (world.get_room().room_id, world.players[0].session.get_history().unwrap());
+    assert_eq!(history.get_seats().iter().filter(|seat| seat.session_id.is_some()).count(), 2);
+    for index in 0..3 {
+        let ballot = world.get_node(index).get_room(room_id).unwrap().get_replica().get_ballot();
+        assert_eq!((ballot.epoch, ballot.term), (0, 1));
+    }
 }
 
 #[test]
@@ -161,6 +165,7 @@ fn spectator_with_many_connections_stalls_no_spectator_of_its_own_or_another_roo
     for is_same_room in [false, true] {
         let mut world = World::start_match();
         let response = world.call_api(ApiRequest::CreateRoom {
+            players: Vec::new(),
             metadata: String::new(),
             settings: SETTINGS,
             seat_groups: Vec::new(),

@@ -1,6 +1,6 @@
 //! The end of a match through restarts and drains.
 
-use framelog_client::SessionState;
+use framelog_client::{RoomSettings, SessionState};
 use framelog_cluster::{ApiRequest, ApiResponse};
 use framelog_testkit::{Restart, SETTINGS, World};
 
@@ -207,4 +207,81 @@ fn a_replica_that_outlives_its_record_and_the_other_replicas_keeps_no_node_unrea
     world.run_for_ms(20_000);
     world.get_node(0).check_readiness().unwrap();
     assert!(world.get_node(2).get_room(room_id).is_none());
+}
+
+#[test]
+fn an_ended_room_leaves_the_scans_once_its_players_have_finished_and_retires_on_time() {
+    let mut world = World::with_players(SETTINGS, Default::default());
+    let count_rooms = |world: &mut World| {
+        let metrics = world.get_node(0).get_metrics();
+        [metrics.ended_room_count, metrics.idle_room_count, metrics.tombstone_count]
+    };
+    world.run_for_ms(2000);
+    world.players[0].downlink.is_blocked = [true; 3];
+    end_room(&mut world);
+    world.run_for_ms(5000);
+    assert_eq!(count_rooms(&mut world), [1, 0, 0]);
+    world.players[0].downlink.is_blocked = [false; 3];
+    world.run_for_ms(5000);
+    assert_eq!(count_rooms(&mut world), [1, 1, 0]);
+    world.run_for_ms(49_000);
+    assert_eq!(count_rooms(&mut world), [1, 1, 0]);
+    world.run_for_ms(1100);
+    assert_eq!(count_rooms(&mut world), [0, 0, 1]);
+}
+
+/// Returns a match of about 40 KB that has just ended, and whose player 0 has received nothing in its last second, and a
+/// spectator's token for it.
+fn end_match_beside_an_absent_player() -> (World, String) {
+    let mut world = World::with_players(RoomSettings::new(2, 60, 64).with_frame_limit(100_000), Default::default());
+    world.players.iter_mut().for_each(|player| player.change_probability = 1.0);
+    world.run_for_ms(6000);
+    world.players[0].downlink.is_blocked = [true; 3];
+    world.run_for_ms(1000);
+    let request = ApiRequest::CreateSpectatorToken { room_id: world.get_room().room_id, delay_ms: 0 };
+    let ApiResponse::SpectatorToken(token) = world.call_api(request) else { panic!("no spectator token was issued") };
+    end_room(&mut world);
+    (world, token)
+}
+
+fn list_log_sizes(world: &mut World) -> [usize; 3] {
+    [0, 1, 2].map(|index| world.get_node(index).get_metrics().log_byte_count)
+}
+
+fn count_history_files(world: &World) -> usize {
+    let files = world.file_systems.iter().flat_map(|file_system| file_system.list_files());
+    files.filter(|(path, _)| path.starts_with("/history")).count()
+}
+
+#[test]
+fn an_ended_room_frees_its_entries_once_its_players_have_finished_and_still_serves_all_of_them() {
+    let (mut world, spectator_token) = end_match_beside_an_absent_player();
+    world.run_for_ms(5000);
+    let sizes = list_log_sizes(&mut world);
+    assert!(sizes.iter().all(|size| *size > 30_000), "{sizes:?}");
+    world.players[0].downlink.is_blocked = [false; 3];
+    world.run_for_ms(5000);
+    let sizes = list_log_sizes(&mut world);
+    assert!(sizes.iter().all(|size| *size < 8000), "{sizes:?}");
+
+    let spectator = world.add_player(&spectator_token, Default::default());
+    world.run_for_ms(10_000);
+    assert_eq!(world.players[spectator].get_confirmed_frame_count(), world.players[1].get_confirmed_frame_count());
+    world.assert_histories_agree();
+    assert_eq!(count_history_files(&world), 6);
+    world.run_for_ms(100_000);
+    assert_eq!(count_history_files(&world), 0);
+}
+
+#[test]
+fn a_node_that_has_lost_the_history_files_of_an_ended_room_restores_them_and_becomes_ready() {
+    let (mut world, _) = end_match_beside_an_absent_player();
+    world.players[0].downlink.is_blocked = [false; 3];
+    world.run_for_ms(8000);
+    assert_eq!(count_history_files(&world), 6);
+    world.restart_node(0);
+    assert_eq!(count_history_files(&world), 4);
+    world.run_for_ms(8000);
+    assert_eq!((count_history_files(&world), world.get_node(0).get_metrics().incomplete_history_count), (6, 0));
+    assert!(world.get_node(0).check_readiness().is_ok());
 }

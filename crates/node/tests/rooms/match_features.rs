@@ -34,7 +34,12 @@ fn kick_seat(world: &mut World, seat: usize, generation: Option<u8>) {
 }
 
 fn request_token(world: &mut World, seat: usize, is_backfill: bool) -> Result<String, ApiResponse> {
-    match world.call_api(ApiRequest::CreateSeatToken { room_id: world.get_room().room_id, seat, is_backfill }) {
+    match world.call_api(ApiRequest::CreateSeatToken {
+        room_id: world.get_room().room_id,
+        seat,
+        is_backfill,
+        players: Vec::new(),
+    }) {
         ApiResponse::SeatToken { token, .. } => Ok(token),
         response => Err(response),
     }
@@ -239,7 +244,7 @@ fn recovery_from_two_logs_does_not_wait_for_the_new_player_of_a_backfill() {
 }
 
 #[test]
-fn recovery_from_two_logs_does_not_wait_for_a_player_whose_kick_a_roommate_has_received() {
+fn recovery_from_two_logs_does_not_wait_for_a_player_whose_kick_another_player_has_received() {
     let mut world = start_match(SETTINGS.with_tick_hz(1).with_frame_limit(100), FeatureSet::EMPTY);
     let leader = world.get_leader();
     kick_seat(&mut world, 1, None);
@@ -252,7 +257,7 @@ fn recovery_from_two_logs_does_not_wait_for_a_player_whose_kick_a_roommate_has_r
 }
 
 #[test]
-fn recovery_from_two_logs_does_not_wait_for_a_player_whose_kick_no_roommate_has_received() {
+fn recovery_from_two_logs_does_not_wait_for_a_player_whose_kick_no_other_player_has_received() {
     for delay_ms in [2, 4, 6, 8, 12, 20, 50, 150] {
         for dead_offset in 0..3 {
             let mut world = start_match(SETTINGS.with_tick_hz(1).with_frame_limit(100), FeatureSet::EMPTY);
@@ -378,7 +383,7 @@ fn outcome_counts_from_a_session_that_claims_its_seat_after_the_last_frame() {
 }
 
 #[test]
-fn each_seats_round_trip_and_loss_reach_its_roommates() {
+fn each_seats_round_trip_and_loss_reach_its_other_players() {
     let mut world = start_match(SETTINGS, [Feature::SeatStats]);
     world.players[0].set_rtt_ms(80);
     kill_leader_after(&mut world, 0);

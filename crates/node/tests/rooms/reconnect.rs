@@ -275,7 +275,7 @@ fn clock_jump_after_a_return_in_a_pause_does_not_shorten_the_window() {
 }
 
 #[test]
-fn frames_that_a_roommate_queued_in_a_power_loss_do_not_shorten_the_window() {
+fn frames_that_another_player_queued_in_a_power_loss_do_not_shorten_the_window() {
     // The nodes that restart again once the queued frames are confirmed, counted from the leader.
     for (tick_hz, second_restart_count) in [(10, 0), (10, 3), (2, 1), (2, 3)] {
         for (absence_ms, is_seated) in [(19_000, true), (24_000, false)] {
@@ -399,6 +399,22 @@ fn room_resumes_from_a_pause_of_any_length_without_misses_or_further_freezes() {
                 player.assert_latency_below(rtt_us + 10_000);
             }
         }
+    }
+}
+
+#[test]
+fn leader_that_steps_down_and_leads_again_misses_no_input() {
+    for (prediction_window_frames, pause_ms) in [(8, 300), (8, 400), (8, 500), (30, 400), (30, 500)] {
+        let mut world = World::with_players(SETTINGS, SessionConfig { prediction_window_frames, ..Default::default() });
+        world.players[1].set_rtt_ms(120);
+        world.run_for_ms(3500);
+        let leader = world.get_leader();
+        world.is_running = std::array::from_fn(|index| index == leader);
+        world.measure_for_ms(pause_ms);
+        world.is_running = [true; 3];
+        world.run_for_ms(1200);
+        let missed_counts = [0, 1].map(|index| world.players[index].stats.missed_count);
+        assert_eq!(missed_counts, [0, 0], "window {prediction_window_frames}, pause of {pause_ms} ms");
     }
 }
 

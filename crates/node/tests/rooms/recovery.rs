@@ -93,8 +93,12 @@ impl Match {
     /// Kicks seat 0, and returns the token of its next player.
     fn backfill_first_seat(&mut self) -> String {
         self.kick_seat(0);
-        let request =
-            ApiRequest::CreateSeatToken { room_id: self.world.get_room().room_id, seat: 0, is_backfill: true };
+        let request = ApiRequest::CreateSeatToken {
+            room_id: self.world.get_room().room_id,
+            seat: 0,
+            is_backfill: true,
+            players: Vec::new(),
+        };
         let ApiResponse::SeatToken { token, .. } = self.world.call_api(request) else { panic!("no backfill token") };
         token
     }

@@ -93,7 +93,7 @@ fn match_is_completed_if_every_player_leaves_with_an_outcome() {
 }
 
 #[test]
-fn lone_player_cannot_complete_a_duel_while_the_other_seat_is_open() {
+fn single_player_cannot_complete_a_duel_while_the_other_seat_is_open() {
     let settings = SETTINGS.with_join_timeout_ms(1000).with_features([Feature::Outcomes].into());
     let mut world = World::with_room(settings, Vec::new());
     world.add_player(&world.get_token(0), SessionConfig::default());
@@ -215,8 +215,12 @@ fn the_reported_frame_count_does_not_decrease_after_a_failover() {
         world.players.iter_mut().for_each(|player| player.set_link_up(false));
         (world.is_running[leader], world.has_peer_link[lagging]) = (false, true);
         world.run_for_ms(300);
-        let token_request =
-            ApiRequest::CreateSeatToken { room_id: world.get_room().room_id, seat: 0, is_backfill: false };
+        let token_request = ApiRequest::CreateSeatToken {
+            room_id: world.get_room().room_id,
+            seat: 0,
+            is_backfill: false,
+            players: Vec::new(),
+        };
         assert!(matches!(world.call_api(token_request), ApiResponse::SeatToken { .. }));
         if let ApiResponse::Room(later) = world.call_api(request) {
             let (earlier_count, later_count) = (earlier.frame_count, later.frame_count);

@@ -32,7 +32,8 @@ pub(super) fn is_header(byte: u8) -> bool {
 #[inline]
 pub(super) fn encode(message: &Downstream, writer: &mut impl Writer) -> bool {
     let marker = if message.receipt_tag.is_some() { RECEIPT_MARKER } else { PLAIN_MARKER };
-    if message.term >= 1 << (u8::BITS - marker.bit_count - 1)
+    // The headers of term 0 are those of the compact form.
+    if !(1..1 << (u8::BITS - marker.bit_count - 1)).contains(&message.term)
         || message.entries.is_some_and(|span| span.backlog_count > 0)
     {
         return false;

@@ -5,7 +5,7 @@ use crate::{Creation, DecodeError, Entry, Reader, SeatSet, SessionId, SlotKind, 
 
 impl History {
     pub fn encode(&self, writer: &mut impl Writer) {
-        self.cold.creation.encode(writer);
+        self.cold.creation.encode_with_suffix(&[], "", writer);
         writer.write_varint(self.length);
         writer.write_u64(self.hash);
         writer.write_varint(self.frame_count);

@@ -31,7 +31,7 @@ pub(super) fn encode(message: &Upstream, runs: InputRuns, writer: &mut impl Writ
     fits
 }
 
-#[inline]
+#[inline(always)]
 pub(super) fn decode(message: &[u8]) -> Result<Upstream<'_>, DecodeError> {
     let mut reader = Reader::new(message);
     let header = reader.read_u32()?;

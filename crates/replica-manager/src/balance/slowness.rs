@@ -1,5 +1,5 @@
 //! Whether a node is persistently slower than its peers, and for how long it then gets no rooms back.
-//! See journal/slow-servers.md.
+//! See journal/failover/slow-servers.md.
 
 const WINDOW_US: u64 = 1_000_000;
 const WINDOW_COUNT: usize = 4;

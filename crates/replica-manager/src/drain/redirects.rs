@@ -1,5 +1,6 @@
 //! A client that is away while its room moves knows only the room's former replicas. Two of those must keep running
-//! until the reconnect window has passed, so that one redirects it even after a death. See journal/drains.md.
+//! until the reconnect window has passed, so that one redirects it even after a death. See
+//! journal/operations/drains.md.
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;

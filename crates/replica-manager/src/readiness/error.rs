@@ -2,12 +2,14 @@
 
 use std::fmt;
 
-use framelog_protocol::{DecodeError, NodeId, Reader, RoomId, ServerId, Writer};
+use framelog_protocol::{NodeId, RoomId, ServerId};
+use serde::{Deserialize, Serialize};
 
 /// Why a node withholds its confirmation from a starting node.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReadinessBlocker {
     MemberList,
+    Minority,
     Copyset,
     Replays {
         replay_count: u32,
@@ -18,45 +20,20 @@ pub enum ReadinessBlocker {
     /// The room has no leader, and this node of it does not answer.
     SilentMember(RoomId, NodeId),
     /// The room has two replicas in one zone, and none in that of the starting node.
-    MissingZone(RoomId),
-    Minority,
+    MissingZone {
+        room_id: RoomId,
+        cost: u32,
+    },
 }
 
 impl ReadinessBlocker {
-    pub(crate) fn encode_optional(blocker: Option<Self>, writer: &mut impl Writer) {
-        let (kind, value) = match blocker {
-            None => (0, 0),
-            Some(Self::MemberList) => (1, 0),
-            Some(Self::Copyset) => (2, 0),
-            Some(Self::Replays { replay_count }) => (3, replay_count.into()),
-            Some(Self::LiveRoom(room_id)) => (4, room_id.0),
-            Some(Self::EndedRoom(room_id)) => (5, room_id.0),
-            Some(Self::LeaderlessRoom(room_id)) => (6, room_id.0),
-            Some(Self::SilentMember(room_id, _)) => (7, room_id.0),
-            Some(Self::MissingZone(room_id)) => (8, room_id.0),
-            Some(Self::Minority) => (9, 0),
-        };
-        writer.write_u8(kind);
-        writer.write_u64(value);
-        if let Some(Self::SilentMember(_, node_id)) = blocker {
-            node_id.encode(writer);
-        }
+    /// Returns the [`Waits::cause`](framelog_metadata::Waits::cause) of the node `reporter_id`.
+    pub(crate) fn encode_cause(self, reporter_id: NodeId) -> Vec<u8> {
+        postcard::to_stdvec(&(reporter_id, self)).expect("a blocker is serializable")
     }
 
-    pub(crate) fn decode_optional(reader: &mut Reader) -> Result<Option<Self>, DecodeError> {
-        Ok(Some(match (reader.read_u8()?, reader.read_u64()?) {
-            (0, _) => return Ok(None),
-            (1, _) => Self::MemberList,
-            (2, _) => Self::Copyset,
-            (3, value) => Self::Replays { replay_count: value as u32 },
-            (4, value) => Self::LiveRoom(RoomId(value)),
-            (5, value) => Self::EndedRoom(RoomId(value)),
-            (6, value) => Self::LeaderlessRoom(RoomId(value)),
-            (7, value) => Self::SilentMember(RoomId(value), NodeId::decode(reader)?),
-            (8, value) => Self::MissingZone(RoomId(value)),
-            (9, _) => Self::Minority,
-            _ => return Err(DecodeError::Invalid("readiness blocker")),
-        }))
+    pub(crate) fn decode_cause(cause: &[u8]) -> Option<(NodeId, Self)> {
+        postcard::from_bytes(cause).ok()
     }
 }
 
@@ -64,18 +41,18 @@ impl fmt::Display for ReadinessBlocker {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::MemberList => write!(formatter, "the member lists differ"),
+            Self::Minority => write!(
+                formatter,
+                "most servers have failed or are cut off; start or reconnect them, or if they are gone for good, run \
+                 `framelog recover --lost-servers` with their ids or wait for 10 minutes"
+            ),
             Self::Copyset => write!(formatter, "new rooms are not yet placed in this server's zone"),
             Self::Replays { replay_count } => write!(formatter, "{replay_count} replays lack a copy"),
             Self::LiveRoom(room_id) => write!(formatter, "room {room_id} lacks a copy"),
-            Self::MissingZone(room_id) => write!(
+            Self::MissingZone { room_id, .. } => write!(
                 formatter,
                 "room {room_id} has two replicas in one zone and none in this server's; if that lasts, this server \
                  is low on disk space, overloaded, unreachable for players or has kept failing"
-            ),
-            Self::Minority => write!(
-                formatter,
-                "most servers have failed or are cut off; start or reconnect them, or if they are gone for good, wait \
-                 for 10 minutes"
             ),
             Self::EndedRoom(room_id) => {
                 write!(formatter, "the ended room {room_id} lacks a copy, and a client or the archive needs its frames")
@@ -98,14 +75,20 @@ impl fmt::Display for ReadinessBlocker {
 pub enum ReadinessError {
     Draining,
     HungDisk,
+    /// A room waits for its copy here.
+    LowDisk,
     TooFewServers,
-    /// It has not heard of most servers in its member file, such as this one.
-    Isolated(ServerId),
+    NotJoined,
+    DiskForgotten,
+    NoRegistryLeader {
+        silent_voter_id: Option<ServerId>,
+    },
+    ChangingVoters,
     /// It has started with an empty disk, and only two servers run.
     NoThirdServer,
     CatchingUp,
     UnsyncedCopies,
-    NoConfirmation(NodeId),
+    NoConfirmation(ServerId),
     Blocked(NodeId, ReadinessBlocker),
 }
 
@@ -114,20 +97,31 @@ impl fmt::Display for ReadinessError {
         match self {
             Self::Draining => write!(formatter, "the server is draining"),
             Self::HungDisk => write!(formatter, "a sync of the server's WAL does not complete"),
+            Self::LowDisk => write!(formatter, "the server lacks the disk space for its copies of rooms; free some"),
             Self::TooFewServers => write!(formatter, "the server knows too few running servers"),
-            Self::Isolated(ServerId(server_id)) => write!(
+            Self::NotJoined => write!(
                 formatter,
-                "half or more of the servers that it knew, such as server {server_id}, have been silent since its \
-                 start; start or reconnect them, or if they are gone for good, restart it after it has run for 10 minutes"
+                "the server has not joined a cluster: it needs a seed that is a member, or for a first start three \
+                 servers, an answer from every seed, and --bootstrap auto"
             ),
+            Self::DiskForgotten => {
+                write!(formatter, "an operator has forgotten this server's disk; start it with an empty data directory")
+            }
+            Self::NoRegistryLeader { silent_voter_id: None } => write!(formatter, "the registry has no leader"),
+            Self::NoRegistryLeader { silent_voter_id: Some(ServerId(server_id)) } => write!(
+                formatter,
+                "the registry has no leader, and voters such as server {server_id} are silent; start or reconnect them, \
+                 or if they are gone for good run `framelog recover --lost-servers` with their ids"
+            ),
+            Self::ChangingVoters => write!(formatter, "the registry is changing its voters"),
             Self::NoThirdServer => {
                 write!(formatter, "the server has a new disk, and its rooms and replays need a third running server")
             }
-            Self::CatchingUp => write!(formatter, "the server is catching up with the room directory"),
+            Self::CatchingUp => write!(formatter, "the server is registering itself and its rooms"),
             Self::UnsyncedCopies => write!(formatter, "the server has not synced its copies yet"),
-            Self::NoConfirmation(node_id) => write!(
+            Self::NoConfirmation(ServerId(server_id)) => write!(
                 formatter,
-                "node {node_id} has not confirmed that this server has its rooms and replays again; check its log and links"
+                "server {server_id} has not confirmed that this server has its rooms and replays again; check its log and links"
             ),
             Self::Blocked(node_id, blocker) => write!(formatter, "node {node_id} reports that {blocker}"),
         }

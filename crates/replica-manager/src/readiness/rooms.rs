@@ -1,21 +1,20 @@
 //! Which rooms keep a starting node unready.
 
-use framelog_cluster::{Cluster, get_room_cost};
-use framelog_protocol::{Member, MemberId};
+use framelog_cluster::{Cluster, get_room_cost, unite_waits};
+use framelog_metadata::Waits;
+use framelog_protocol::{Member, MemberId, Zone};
 use framelog_replication::Recoverability;
 
-use super::find_running_member;
 use crate::leaderless_rooms::{find_silent_member, has_left_for_good, is_loss_recorded};
-use crate::message::ReadinessRequest;
 use crate::redundancy::{CopyDefect, Redundancy};
-use crate::{NodeView, ReadinessBlocker, ReadinessError, RoomSummary};
+use crate::{NodeView, ReadinessBlocker, RoomSummary};
 
 /// The default pause timeout of clients.
 const MAX_AWAITED_PAUSE_US: u64 = 60_000_000;
 /// A recovery that is possible without a client takes less.
 const MAX_AWAITED_RECOVERY_US: u64 = 5_000_000;
 
-/// Finds what a starting node lacks among the local rooms and replays.
+/// Finds what starting servers lack among the local rooms and replays.
 #[derive(Clone, Copy)]
 pub(crate) struct CopyCheck<'a> {
     pub view: NodeView<'a>,
@@ -24,72 +23,79 @@ pub(crate) struct CopyCheck<'a> {
 }
 
 impl CopyCheck<'_> {
-    pub fn find_local_error(&self) -> Option<ReadinessError> {
-        let local = self.view.get_local();
-        let has_data = || self.view.iter_rooms().next().is_some() || self.cluster.get_metrics().archived_room_count > 0;
-        if self.cluster.is_catching_up() {
-            Some(ReadinessError::CatchingUp)
-        } else if let Some(blocker) = self.find_missing_copies(local, self.cluster.get_spare_cost()) {
-            Some(ReadinessError::Blocked(local.id.node_id, blocker))
-        } else {
-            // The next step of a deploy with empty disks would leave one copy. The other server still gets API requests.
-            let has_new_disk = self.view.wal.get_boot_ids().len() == 1;
-            (has_new_disk && self.cluster.count_staying_servers() < 3 && has_data())
-                .then_some(ReadinessError::NoThirdServer)
+    /// Returns the servers that must not become ready yet, and one of the causes.
+    pub fn find_waits(&self) -> Waits {
+        let (cluster, local_id) = (self.cluster, self.view.get_local().id);
+        let (all_servers, zones) =
+            (Waits { includes_all_servers: true, ..Waits::default() }, cluster.list_running_zones());
+        let add_cause =
+            |waits, blocker: ReadinessBlocker| Waits { cause: blocker.encode_cause(local_id.node_id), ..waits };
+        if cluster.is_in_minority() {
+            return add_cause(all_servers, ReadinessBlocker::Minority);
         }
-    }
-
-    pub fn find_blocker(&self, member_id: MemberId, request: ReadinessRequest) -> Option<ReadinessBlocker> {
-        // A node that knows fewer nodes does not ask all of them.
-        let is_view_shared = request.running_node_count as usize >= self.cluster.iter_running_members().count();
-        let Some(member) = find_running_member(self.cluster, member_id).filter(|_| is_view_shared) else {
-            return Some(ReadinessBlocker::MemberList);
-        };
-        self.find_missing_copies(&member, request.spare_cost)
-            .or_else(|| self.cluster.is_seeking_copyset_in(member.zone).then_some(ReadinessBlocker::Copyset))
-    }
-
-    fn find_missing_copies(&self, member: &Member, spare_cost: u32) -> Option<ReadinessBlocker> {
-        if self.cluster.is_in_minority() {
-            return Some(ReadinessBlocker::Minority);
-        }
-        self.find_awaited_room(member, spare_cost).or_else(|| {
-            let replay_count = self.cluster.count_replays_awaiting(member.id) as u32;
-            (replay_count > 0).then_some(ReadinessBlocker::Replays { replay_count })
-        })
-    }
-
-    /// Returns a room that keeps `member` unready.
-    fn find_awaited_room(&self, member: &Member, spare_cost: u32) -> Option<ReadinessBlocker> {
         // Two servers cannot hold a third copy, and must still get API requests.
-        let can_repair = self.cluster.count_staying_servers() >= 3;
-        let is_awaited = |&summary: &RoomSummary| {
-            self.is_awaiting_copy(summary, member.id)
-                || can_repair
-                    && (self.is_missing_any_copy(summary) || self.is_awaiting_zone(summary, member, spare_cost))
+        let can_repair = cluster.count_staying_servers() >= 3;
+        let mut parts = Vec::new();
+        for summary in self.view.iter_rooms() {
+            if can_repair && self.is_missing_any_copy(summary) {
+                return add_cause(all_servers, self.describe_room(summary));
+            }
+            let node_ids = summary.get_replica().get_members().map(|voter| voter.id.node_id);
+            let member_ids = node_ids.filter_map(|node_id| cluster.find_registered_run(node_id));
+            let member_ids = member_ids.filter(|member_id| self.is_awaiting_copy(summary, *member_id));
+            let server_ids = Vec::from_iter(member_ids.map(|member_id| member_id.node_id.server_id));
+            let zones = Vec::from_iter(
+                zones.iter().copied().filter(|zone| can_repair && self.is_awaiting_zone(summary, *zone)),
+            );
+            let blocker = match (server_ids.is_empty(), zones.is_empty()) {
+                (true, true) => continue,
+                (true, false) => {
+                    let cost = summary.room.get_history().map_or(0, |history| get_room_cost(history.get_settings()));
+                    ReadinessBlocker::MissingZone { room_id: summary.room_id, cost }
+                }
+                (false, _) => self.describe_room(summary),
+            };
+            parts.push(add_cause(Waits { server_ids, zones, ..Waits::default() }, blocker));
+        }
+        let find_replays = |member_id| {
+            let replay_count = cluster.count_replays_awaiting(member_id) as u32;
+            (replay_count > 0).then_some(ReadinessBlocker::Replays { replay_count })
         };
-        let summary @ RoomSummary { room_id, room, .. } = self.view.iter_rooms().find(is_awaited)?;
-        Some(match room.get_leaderless_since_us() {
-            None if self.is_awaiting_zone(summary, member, spare_cost) => ReadinessBlocker::MissingZone(room_id),
+        if let Some(blocker) = find_replays(local_id) {
+            return add_cause(all_servers, blocker);
+        }
+        for member_id in cluster.list_unconfirmed_replay_holders() {
+            let waits = Waits { server_ids: vec![member_id.node_id.server_id], ..Waits::default() };
+            parts.extend(find_replays(member_id).map(|blocker| add_cause(waits, blocker)));
+        }
+        let zones = zones.into_iter().filter(|zone| cluster.is_seeking_copyset_in(*zone)).collect();
+        parts.push(add_cause(Waits { zones, ..Waits::default() }, ReadinessBlocker::Copyset));
+        parts.push(add_cause(cluster.survey_member_list(), ReadinessBlocker::MemberList));
+        unite_waits(&parts)
+    }
+
+    /// Returns how a room that lacks a copy is named.
+    fn describe_room(&self, RoomSummary { room_id, room, .. }: RoomSummary) -> ReadinessBlocker {
+        match room.get_leaderless_since_us() {
             _ if room.get_ended_us().is_some() => ReadinessBlocker::EndedRoom(room_id),
             None => ReadinessBlocker::LiveRoom(room_id),
             Some(_) => match find_silent_member(self.cluster, self.view.get_local().id.node_id, room.get_replica()) {
                 Some(node_id) => ReadinessBlocker::SilentMember(room_id, node_id),
                 None => ReadinessBlocker::LeaderlessRoom(room_id),
             },
-        })
+        }
     }
 
-    /// Returns whether the room has two replicas in one zone, which a deploy may wipe next, and none in that of `member`.
-    /// Only a cost above `spare_cost` exempts it. See journal/ops-ready-while-rooms-share-a-zone.md.
-    fn is_awaiting_zone(&self, summary: RoomSummary, member: &Member, spare_cost: u32) -> bool {
+    /// Returns whether the room has two replicas in one zone, which a deploy may wipe next, and none in `zone`.
+    /// A server that is full exempts itself. See journal/operations/ops-ready-while-rooms-share-a-zone.md.
+    fn is_awaiting_zone(&self, summary: RoomSummary, zone: Zone) -> bool {
         let (now_us, room, replica) = (self.view.now_us, summary.room, summary.get_replica());
         (room.get_ended_us().is_none() || room.has_undelivered_frames(now_us) || summary.needs_repair_after_end(now_us))
             && room.get_leaderless_since_us().is_none_or(|since_us| now_us <= since_us + MAX_AWAITED_RECOVERY_US)
             && replica.is_voter(self.view.get_local().id)
-            && room.get_history().is_some_and(|history| get_room_cost(history.get_settings()) <= spare_cost)
-            && replica.get_members().all(|voter| voter.zone != member.zone)
+            && replica.get_members().all(|voter| voter.zone != zone)
             && summary.has_doubled_zone()
+            && room.get_history().is_some()
     }
 
     /// Returns whether some voter lacks its copy or its prefix. Followers check what they can see, because leadership

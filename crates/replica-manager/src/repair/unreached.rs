@@ -1,7 +1,7 @@
 //! Moves replicas that their players do not reach, where the evidence is too little to mark a node as unreachable.
 //!
 //! A follower that none of its players reaches says so to the other voters. If players reach no replica, a node that
-//! forwards their hellos is known to be reachable. See journal/rooms-on-unproven-addresses.md.
+//! forwards their hellos is known to be reachable. See journal/placement/rooms-on-unproven-addresses.md.
 
 use framelog_cluster::{ReplicaPriority, get_room_cost};
 use framelog_protocol::{Member, MemberId, RoomId};
@@ -77,7 +77,7 @@ impl UnreachedRooms {
         let (now_us, local_id) = (view.now_us, view.get_local().id);
         let summary = view.rooms.find_summary(room_id)?;
         let replica = summary.get_replica();
-        if !summary.room.get_heard_seats(now_us.saturating_sub(MIN_FORWARDING_DURATION_US)).is_empty()
+        if !summary.room.get_seats_in_contact(now_us.saturating_sub(MIN_FORWARDING_DURATION_US)).is_empty()
             || summary.iter_playing_players().next().is_some()
             || replica.get_members().any(|voter| voter.id.node_id.server_id == forwarder.id.node_id.server_id)
         {

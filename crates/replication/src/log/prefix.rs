@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use framelog_protocol::{DecodeError, INITIAL_CHAIN_HASH, Reader, Writer};
+use framelog_protocol::{CacheAligned, DecodeError, INITIAL_CHAIN_HASH, Reader, Writer};
 
 use super::{Log, RECENT_COUNT};
 use crate::segment::Control;
@@ -177,7 +177,7 @@ impl Log {
             && tail.bytes.is_empty();
         let (status, verified_start) = (PrefixStatus::Verifying, (tail.get_start(), tail.get_end_hash()));
         let prefix = Prefix { state, generation: 0, status, verified_start, cached_runs: BTreeMap::new() };
-        let recent = Box::new([tail.get_boundaries()[0]; _]);
+        let recent = Box::new(CacheAligned([tail.get_boundaries()[0]; _]));
         let log = Self { tail, last_control_index, last_ballot, recent, prefix: Some(Box::new(prefix)), controls };
         is_valid.then_some(log).ok_or(DecodeError::Invalid("checkpoint"))
     }

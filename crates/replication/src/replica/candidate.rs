@@ -3,7 +3,7 @@
 //! Polls and their answers both carry the sender's status, so each node learns who has the best log, and that node
 //! campaigns. A node with a newer configuration has a better log, so it always takes precedence.
 
-use framelog_protocol::Member;
+use framelog_protocol::{Member, NodeId};
 
 use super::voting::GrantedVote;
 use super::{Recoverability, Replica, RoleState};
@@ -51,6 +51,8 @@ pub(super) struct Candidate {
     pub vote: Option<GrantedVote>,
     /// The latest status of each live node, in the order of node ids. A recovery also keeps those of suspected nodes.
     answers: Vec<Answer>,
+    /// The members' nodes that count as answers without a log. A change ends a running recovery (condition 4).
+    forgotten_ids: Vec<NodeId>,
     next_round: Deadline,
     retries: Retries,
     deferral: Deferral,
@@ -68,6 +70,7 @@ impl Candidate {
             state,
             vote: None,
             answers: Vec::new(),
+            forgotten_ids: Vec::new(),
             next_round: Deadline::after(first_round_us, 0),
             retries: Retries::default(),
             deferral: Deferral::NotStarted,
@@ -107,6 +110,17 @@ impl Replica {
         self.set_role(RoleState::Candidate(candidate));
     }
 
+    /// Returns whether this replica has voted in an election so recently that the winner's first append cannot have arrived.
+    pub(super) fn has_just_voted(&self, now_us: u64, host: &impl Host) -> bool {
+        let RoleState::Candidate(candidate) = &self.role else { return false };
+        // The vote has postponed the next round by the campaign timeout.
+        let timeouts = self.measure_timeouts(host);
+        candidate.state == CandidateState::Yielding
+            && candidate.vote.is_some()
+            && !self.state.ballot.is_recovery()
+            && !candidate.next_round.is_due(now_us + timeouts.get_campaign_timeout_us() - timeouts.get_exchange_us())
+    }
+
     /// Counts the ballots between the last committed one and the current one.
     fn count_failed_attempts(&self) -> u32 {
         self.state.ballot.count_attempts_since(self.log.get_ballot(self.commit_length)).saturating_sub(1)
@@ -136,6 +150,14 @@ impl Replica {
         if let RoleState::Candidate(candidate) = &self.role { candidate.get_answers() } else { &[] }
     }
 
+    pub(super) fn get_forgotten_ids(&self) -> &[NodeId] {
+        if let RoleState::Candidate(candidate) = &self.role { &candidate.forgotten_ids } else { &[] }
+    }
+
+    fn list_forgotten_nodes(&self, host: &impl Host) -> Vec<NodeId> {
+        self.get_members().map(|member| member.id.node_id).filter(|node_id| host.is_forgotten(*node_id)).collect()
+    }
+
     /// Keeps the latest `status` of `sender`.
     pub(super) fn add_answer(&mut self, sender: &Member, status: Status, host: &impl Host) {
         // A boot that the log names has run since before the campaign.
@@ -145,7 +167,8 @@ impl Replica {
         let known = search.ok().map(|index| &answers[index]).filter(|known| known.member.id == sender.id);
         let is_recovering = *state == CandidateState::Recovering;
         let is_awaited = is_recovering && known.is_some();
-        if sender.id.node_id == host.get_local().id.node_id || (host.is_suspected(sender.id) && !is_awaited) {
+        let is_ignored = host.is_forgotten(sender.id.node_id) || (host.is_suspected(sender.id) && !is_awaited);
+        if sender.id.node_id == host.get_local().id.node_id || is_ignored {
             return;
         }
         // An older status may arrive after the vote.
@@ -166,7 +189,15 @@ impl Replica {
     }
 
     pub(super) fn advance_candidate(&mut self, now_us: u64, host: &mut impl Host) {
+        let forgotten_ids = self.list_forgotten_nodes(host);
         let RoleState::Candidate(candidate) = &mut self.role else { return };
+        if candidate.forgotten_ids != forgotten_ids {
+            candidate.answers.retain(|answer| !forgotten_ids.contains(&answer.member.id.node_id));
+            candidate.forgotten_ids = forgotten_ids;
+            if candidate.state == CandidateState::Recovering {
+                return self.back_off(now_us, host);
+            }
+        }
         // A promise is on disk, so it stays valid while its node is suspected.
         if candidate.state != CandidateState::Recovering {
             candidate.answers.retain(|answer| !host.is_suspected(answer.member.id));

@@ -15,7 +15,7 @@ impl Replica {
     }
 
     pub(super) fn find_election_deferral(&self, host: &impl Host) -> Option<DeferralReason> {
-        (self.has_better_rival(&[Activity::Electable], host) || !self.is_voter(host.get_local().id))
+        (self.has_higher_ranked_candidate(&[Activity::Electable], host) || !self.is_voter(host.get_local().id))
             .then_some(DeferralReason::BetterCampaignPossible)
     }
 

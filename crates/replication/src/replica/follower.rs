@@ -47,6 +47,20 @@ impl Follower {
         self.acknowledged_length < self.matched_length
     }
 
+    /// Returns the handle if the first `length` entries are the leader's, and no acknowledgement is due.
+    #[inline]
+    pub fn get_handle_if_acknowledged(&self, length: u32) -> Option<Handle> {
+        let is_acknowledged = (self.matched_length, self.acknowledged_length) == (length, length)
+            && !self.is_acknowledgement_requested
+            && self.has_acknowledged_prefix;
+        self.handle.filter(|_| is_acknowledged)
+    }
+
+    /// Notes that short appends have extended the log to `length`.
+    pub fn record_buffered_appends(&mut self, length: u32) {
+        (self.matched_length, self.acknowledged_length, self.has_recent_append) = (length, length, true);
+    }
+
     /// Returns a held append that no gap precedes any longer.
     fn take_held_append(&mut self) -> Option<HeldAppend> {
         self.held_appends.take_if(|held| held.is_empty());
@@ -205,7 +219,7 @@ impl Replica {
     }
 
     /// Returns whether this replica prefers an election without `member_id`, because that is the only member whose link
-    /// is lossy, and all others are live. See journal/flapping-leader-links.md.
+    /// is lossy, and all others are live. See journal/failover/flapping-leader-links.md.
     pub(super) fn should_bypass_member(&self, member_id: MemberId, host: &impl Host) -> bool {
         let is_usable = |other_id| !host.is_suspected(other_id) && !host.is_link_lossy(other_id);
         host.is_link_lossy(member_id)
@@ -215,10 +229,20 @@ impl Replica {
 
     /// Makes a follower a candidate if its leader is suspected, or bypassed and unreliable. Returns whether it did.
     pub(super) fn check_leader_liveness(&mut self, now_us: u64, host: &impl Host) -> bool {
-        self.check_leader_link(now_us, |leader_id| host.is_link_unreliable(leader_id), host)
+        let may_bypass = |leader_id| host.is_link_unreliable(leader_id) && !host.has_colocated_players(leader_id);
+        self.check_leader_link(now_us, may_bypass, host)
     }
 
-    /// Like [`Self::check_leader_liveness`], but leaves a leader with a lossy link only if `may_bypass` accepts it.
+    /// Makes a follower a candidate if its leader is suspected, even one with [colocated players](Host::has_colocated_players).
+    pub fn leave_suspected_leader(&mut self, now_us: u64, host: &mut impl Host) {
+        if matches!(&self.role, RoleState::Follower(follower) if host.is_suspected(follower.leader.id)) {
+            self.become_candidate(now_us);
+            self.advance(now_us, host);
+        }
+    }
+
+    /// Like [`Self::check_leader_liveness`], but leaves a leader with a lossy link, or a suspected one with colocated
+    /// players, only if `may_bypass` accepts it.
     pub(super) fn check_leader_link(
         &mut self,
         now_us: u64,
@@ -228,8 +252,12 @@ impl Replica {
         let RoleState::Follower(Follower { leader: Member { id: leader_id, .. }, .. }) = self.role else {
             return false;
         };
-        let is_lost =
-            host.is_suspected(leader_id) || (may_bypass(leader_id) && self.should_bypass_member(leader_id, host));
+        let is_lost = match host.has_colocated_players(leader_id) {
+            true => host.has_machine_failed(leader_id) || host.is_suspected(leader_id) && may_bypass(leader_id),
+            false => {
+                host.is_suspected(leader_id) || may_bypass(leader_id) && self.should_bypass_member(leader_id, host)
+            }
+        };
         if is_lost {
             self.become_candidate(now_us);
         }

@@ -9,10 +9,12 @@ use crate::ballot::Position;
 use crate::deadline::Deadline;
 use crate::quorum::Answer;
 use crate::segment::Control;
-use crate::{Ballot, Host, MAX_PAYLOAD_BYTES, SentAppend};
+use crate::{Ballot, Host, MACHINE_PAUSE_TIMEOUT_US, MAX_PAYLOAD_BYTES, SentAppend};
 
 /// How long a leader suspects a majority before it steps down. Followers that still hear it wait for that.
 const QUORUM_LOSS_TIMEOUT_US: u64 = 50_000;
+/// The same if they suspect it too. They may both have only paused, and an election would then add to the stall.
+const MUTUAL_QUORUM_LOSS_TIMEOUT_US: u64 = 150_000;
 
 /// The part of a leader's state that the hot path does not read.
 #[derive(Clone, Debug, Hash)]
@@ -153,6 +155,26 @@ impl Replica {
         self.advance(now_us, host);
     }
 
+    /// Returns whether the log ends with `append`, and all of it is committed.
+    #[inline]
+    pub fn has_committed(&self, append: &SentAppend) -> bool {
+        (self.commit_length, self.log.get_length()) == (append.length, append.length)
+    }
+
+    /// Like [`Self::handle_append_result`] before [`Self::get_next_deadline_us`], if the answer leaves nothing to do and changes
+    /// no deadline. Otherwise it changes nothing and returns false.
+    #[inline]
+    pub fn record_redundant_result(&mut self, sender_id: MemberId, append: &SentAppend) -> bool {
+        let is_redundant =
+            self.has_committed(append) && !append.is_rejected && self.storage.get_durable_length() == append.length;
+        let RoleState::Leader(leader) = &mut self.role else { return false };
+        if !is_redundant || leader.needs_administration || !leader.peers.iter().all(|peer| peer.is_waiting(&self.log)) {
+            return false;
+        }
+        let peer = leader.find_peer(sender_id).filter(|peer| peer.handle == Some(append.handle));
+        peer.map(|peer| peer.handle_acknowledgement(append.length, append.commit_length, true)).is_some()
+    }
+
     pub(super) fn handle_rejection(&mut self, sender_id: MemberId, ballot: Ballot, start: u32, hint: Position) {
         let RoleState::Leader(leader) = &mut self.role else { return };
         if let Some(peer) = leader.find_peer(sender_id).filter(|_| ballot == self.state.ballot) {
@@ -245,7 +267,12 @@ impl Replica {
         if configuration.has_majority(|member_id| !is_suspected(member_id)) {
             *quorum_loss = Deadline::NEVER;
         } else if !quorum_loss.is_armed() {
-            *quorum_loss = Deadline::after(now_us, QUORUM_LOSS_TIMEOUT_US);
+            let timeout_us = match host.is_suspicion_mutual() {
+                _ if host.has_colocated_players(host.get_local().id) => MACHINE_PAUSE_TIMEOUT_US,
+                true => MUTUAL_QUORUM_LOSS_TIMEOUT_US,
+                false => QUORUM_LOSS_TIMEOUT_US,
+            };
+            *quorum_loss = Deadline::after(now_us, timeout_us);
             leader.needs_administration = true;
         }
     }

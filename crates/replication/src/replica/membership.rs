@@ -134,7 +134,7 @@ impl Replica {
 
     /// Returns the final configuration of a move whose joint configuration is known to be committed. Every later leader
     /// needs a majority of those voters, so they alone may choose one that appends it (condition 5).
-    /// See journal/joint-move-after-a-second-death.md.
+    /// See journal/placement/joint-move-after-a-second-death.md.
     pub(super) fn find_committed_move_target(&self) -> Option<Configuration> {
         let (position, configuration) = self.log.get_configurations(self.log.get_length()).next()?;
         (configuration.is_move() && position.length <= self.commit_length)
@@ -184,7 +184,7 @@ impl Replica {
         leader.administration.transfer = Some(Transfer {
             target_id: target.member.id,
             is_ordered: false,
-            retry: Deadline::after(now_us, TRANSFER_RETRY_US + target.get_timeouts().get_sync_allowance_us()),
+            retry: Deadline::after(now_us, TRANSFER_RETRY_US + target.get_timeouts().get_sync_margin_us()),
             timeout: Deadline::after(now_us, target.get_timeouts().get_reply_timeout_us()),
         });
         leader.needs_administration = true;
@@ -222,7 +222,8 @@ impl Replica {
     }
 
     /// Sets `has_joined` once a committed configuration names a boot of this disk. An uncommitted one proves nothing: a
-    /// deposed leader can append it to a log that lacks its successor's entries. See journal/committed-readmission.md.
+    /// deposed leader can append it to a log that lacks its successor's entries. See
+    /// journal/recovery/committed-readmission.md.
     #[cold]
     pub(super) fn record_committed_admission(&mut self, host: &mut impl Host) {
         let node_id = host.get_local().id.node_id;

@@ -1,5 +1,6 @@
 //! One node's copy of a room's log, and the dispatch of its events to the module of its role.
 
+mod append_buffer;
 mod attachments;
 mod candidate;
 mod checkpoint;
@@ -20,6 +21,7 @@ mod voting;
 
 use framelog_protocol::{Member, MemberId, prefetch, prefetch_prefix};
 
+pub use self::append_buffer::AppendBuffer;
 pub(crate) use self::attachments::Attachments;
 use self::candidate::{Candidate, CandidateState};
 use self::follower::Follower;
@@ -283,6 +285,11 @@ impl Replica {
     #[inline]
     pub fn prefetch(&self) {
         self.log.prefetch_tail();
+        self.prefetch_peers();
+    }
+
+    #[inline]
+    pub fn prefetch_peers(&self) {
         if let RoleState::Leader(leader) = &self.role {
             leader.peers.iter().for_each(|peer| prefetch(&peer.half_mask));
         }

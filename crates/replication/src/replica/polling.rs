@@ -24,10 +24,10 @@ impl Replica {
                 self.send_poll(&current, host);
             }
         }
-        let is_unheard = |node_id: &NodeId| {
+        let lacks_contact = |node_id: &NodeId| {
             *node_id != local_node_id && self.get_answers().iter().all(|answer| answer.member.id.node_id != *node_id)
         };
-        for member in self.iter_later_nodes().filter(is_unheard).filter_map(find_member) {
+        for member in self.iter_later_nodes().filter(lacks_contact).filter_map(find_member) {
             self.send_poll(&member, host);
         }
     }
@@ -48,6 +48,8 @@ impl Replica {
         };
         // A learner is outside the committed configuration, and must not take that for its removal.
         let is_peer = self.get_peer_lag(recipient_id).is_some();
+        let is_member =
+            |boot_id| self.get_members().any(|member| member.id == MemberId { boot_id, ..host.get_local().id });
         Status {
             position: self.get_effective_position(),
             commit_length: self.commit_length,
@@ -55,7 +57,7 @@ impl Replica {
             committed_nodes: if is_peer { None } else { self.get_committed_nodes() },
             missing_prefix: self.find_missing_prefix(),
             loss: self.get_own_loss(),
-            ..Status::from_state(&self.state, self.get_activity(host), host)
+            ..Status::from_state(&self.state, self.get_activity(host), is_member, host)
         }
     }
 
@@ -85,7 +87,10 @@ impl Replica {
         {
             peer.request_append();
         }
-        self.send_status(sender, host);
+        // A rival with a lossy link to the candidate would count on this replica, and depose the winner at once.
+        if self.voted_for == Some(sender.id) || !self.has_just_voted(now_us, host) {
+            self.send_status(sender, host);
+        }
     }
 
     /// Returns whether this leader must not give the log to the sender of `status` yet. That voter may have deleted the
@@ -127,7 +132,8 @@ impl Replica {
         } else if has_leader_resigned {
             self.become_candidate(now_us);
         } else if is_outvoted {
-            // At once, it would take the third vote before the rival's first append arrives. See journal/duelling-leaders.md.
+            // At once, it would take the third vote before the rival's first append arrives. See
+            // journal/failover/duelling-leaders.md.
             self.back_off(now_us, host);
         }
         match &mut self.role {

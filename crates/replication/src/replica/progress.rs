@@ -17,7 +17,7 @@ use crate::{Ballot, FragmentedValue, Handle, Host, Log, MAX_MESSAGE_BYTES, Prefi
 /// This many timeouts of a live peer are taken for loss and cause no backoff, because commits may be waiting for it.
 const LOSS_TIMEOUT_COUNT: u8 = 3;
 /// This many probes follow each other quickly, and before those timeouts, if no voter has acknowledged what they repeat.
-/// That covers the stall limit. See journal/flapping-leader-links.md.
+/// That covers the stall limit. See journal/failover/flapping-leader-links.md.
 const MAX_URGENT_PROBE_COUNT: u8 = 32;
 /// Limits the backoff, because a node that has restarted with an empty disk cannot ask for an append.
 const MAX_BACKOFF_COUNT: u8 = 3;
@@ -25,8 +25,12 @@ const MAX_BACKOFF_COUNT: u8 = 3;
 const TIMEOUT_UPDATE_ENTRY_COUNT: u32 = 256;
 const BUDGET_RETRY_US: u64 = 5_000;
 const MAX_REPEATED_BYTES: usize = 256;
-/// See journal/overload-cascade.md.
+/// A learner has the whole tail to catch up on, and the timeouts do not know how slow its disk is.
+const MIN_LEARNER_WINDOW_BYTES: usize = 48 * 1024;
+/// See journal/scale/overload-cascade.md.
 const CONGESTED_APPENDS_PER_ROUND_TRIP: u32 = 3;
+/// A queue grows faster than the estimate of the round trip, and the repeats of all rooms together would fill the link.
+const CONGESTED_TIMEOUT_MARGIN_US: u64 = 100_000;
 /// A peer that lacks at most this many times the tail's entry count of the prefix gets them as appends, and so keeps
 /// what it has. That is about 10 s of the largest room.
 const MAX_APPENDED_TAIL_COUNT: u32 = 8;
@@ -134,6 +138,11 @@ impl Progress {
         };
     }
 
+    #[inline]
+    fn get_window_bytes(&self) -> usize {
+        self.timeouts.get_window_bytes().max(if self.half_mask == 0 { MIN_LEARNER_WINDOW_BYTES } else { 0 })
+    }
+
     /// Returns whether commits wait for this peer, because another voter is suspected.
     #[inline]
     fn is_needed(&self, source: &Source) -> bool {
@@ -204,9 +213,22 @@ impl Progress {
         (self.is_probing, self.is_append_forced) = (true, true);
     }
 
+    /// Returns whether nothing is to be sent before the deadline, which is armed.
+    #[inline]
+    pub fn is_waiting(&self, log: &Log) -> bool {
+        self.deadline.is_armed() && !self.has_work(log)
+    }
+
     /// Sends the appends that are due.
     #[inline]
     pub fn replicate(&mut self, now_us: u64, source: &Source, host: &mut impl Host) {
+        if !self.is_waiting(source.log) || self.deadline.is_due(now_us) {
+            self.send_appends_and_set_deadline(now_us, source, host);
+        }
+    }
+
+    #[inline]
+    fn send_appends_and_set_deadline(&mut self, now_us: u64, source: &Source, host: &mut impl Host) {
         // A suspected peer is probed even in an idle room: if its node restarts with an empty disk, it cannot poll.
         let is_current = self.matched_length == source.log.get_length()
             && self.acknowledged_commit_length >= source.commit_length
@@ -230,7 +252,11 @@ impl Progress {
             }
         }
         if !is_current && !self.deadline.is_armed() {
-            self.deadline = Deadline::after(now_us, self.get_retransmit_timeout_us(source));
+            let mut timeout_us = self.get_retransmit_timeout_us(source);
+            if host.has_link_queue(self.member.id) {
+                timeout_us = timeout_us.max(host.get_round_trip_us(self.member.id) + CONGESTED_TIMEOUT_MARGIN_US);
+            }
+            self.deadline = Deadline::after(now_us, timeout_us);
         }
     }
 
@@ -304,7 +330,7 @@ impl Progress {
             return Some(self.base_length);
         }
         let is_window_open = (!self.is_probing || self.is_needed(source))
-            && log.get_tail_offset(self.sent_length) - base_offset < self.timeouts.get_window_bytes();
+            && log.get_tail_offset(self.sent_length) - base_offset < self.get_window_bytes();
         is_window_open.then_some(self.sent_length)
     }
 

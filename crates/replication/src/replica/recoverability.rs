@@ -1,6 +1,7 @@
 //! What a replica without a leader concludes from its answers about the future of the room.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use framelog_protocol::{Member, MemberId, NodeId};
 
@@ -85,7 +86,7 @@ impl Replica {
         if let RoleState::Candidate(candidate) = &self.role { Some(candidate.recoverability) } else { None }
     }
 
-    /// Returns a verdict while every member's node has a live answer, and no recovery is possible. Silence never leads to
+    /// Returns a verdict while every member's node has a live answer or is forgotten, and no recovery is possible. Silence never leads to
     /// one, and ends one. So does a member that returns with another disk.
     ///
     /// The replica with the best log decides, because only it knows the newest members. The others adopt its verdict.
@@ -137,7 +138,7 @@ impl Replica {
     fn has_all_answers(&self, host: &impl Host) -> bool {
         self.get_members().all(|voter| {
             let mut members = self.iter_live_answers(host).map(|answer| &answer.member).chain([host.get_local()]);
-            members.any(|member| member.id.node_id == voter.id.node_id)
+            members.any(|member| member.id.node_id == voter.id.node_id) || host.is_forgotten(voter.id.node_id)
         })
     }
 
@@ -159,7 +160,7 @@ impl Replica {
         let (position, own_answer) = (self.log.get_last_position(), self.create_own_answer(host));
         let answers = || self.iter_live_answers(host).chain([&own_answer]);
         let statuses = || answers().map(|answer| &answer.status);
-        let knows_more = |status: &Status| match status.activity {
+        let has_more_information = |status: &Status| match status.activity {
             Activity::Leading | Activity::Following | Activity::Ended => true,
             Activity::Electable | Activity::Waiting => status.position > position,
             // It has ruled out a better log, or has just been removed. The floor of a removal hides no log.
@@ -169,8 +170,9 @@ impl Replica {
                     && status.committed_nodes.as_ref().is_none_or(|nodes| nodes.position < status.position)
             }
         };
-        let has_answered = |node_id| answers().any(|answer| answer.member.id.node_id == node_id);
-        if position.length == 0 || statuses().any(knows_more) || !self.iter_later_nodes().all(has_answered) {
+        let has_answered =
+            |node_id| answers().any(|answer| answer.member.id.node_id == node_id) || host.is_forgotten(node_id);
+        if position.length == 0 || statuses().any(has_more_information) || !self.iter_later_nodes().all(has_answered) {
             return None;
         }
         // A status that names the prefix is newer than that prefix. An older one may show a log that has since grown.
@@ -192,7 +194,10 @@ impl Replica {
                     voter.map_or(status.has_joined && !status.is_disk_outdated, |voter| status.covers(voter.id));
                 status.position.length == 0 || !has_log
             };
-            if answers().filter(is_damaged).count() < 2 {
+            let node_ids = self.get_members().map(|voter| voter.id.node_id).chain(self.iter_later_nodes());
+            let mut damaged_ids = BTreeSet::from_iter(node_ids.filter(|node_id| host.is_forgotten(*node_id)));
+            damaged_ids.extend(answers().filter(is_damaged).map(|answer| answer.member.id.node_id));
+            if damaged_ids.len() < 2 {
                 return None;
             }
             // Entry 0 dates no member that joined after this log's end.

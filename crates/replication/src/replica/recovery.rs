@@ -31,7 +31,7 @@ pub struct Recovery {
 #[derive(Clone, Debug, Default, Hash)]
 pub(super) struct RecoveryDelay {
     end: Option<Deadline>,
-    /// When that recovery first waited for [`Host::has_heard_of_cluster`].
+    /// When that recovery first waited for [`Host::has_discovered_cluster`].
     isolation_start_us: Option<u64>,
 }
 
@@ -42,7 +42,7 @@ impl RecoveryDelay {
 
     /// Returns when the delay ends, which is never while the node is isolated, or `None` if it is over.
     pub fn poll_end(&mut self, now_us: u64, host: &impl Host) -> Option<Deadline> {
-        if !host.has_heard_of_cluster() {
+        if !host.has_discovered_cluster() {
             let isolation_us = now_us - *self.isolation_start_us.get_or_insert(now_us);
             self.end = self.end.max(Some(Deadline::after(now_us, isolation_us.min(MAX_REJOIN_DELAY_US))));
             return Some(Deadline::NEVER);
@@ -93,7 +93,7 @@ impl Replica {
             quorum == Quorum::Successors && activities.any(|activity| activity == Activity::Electable);
         (has_promised_other
             || is_election_possible
-            || self.has_better_rival(&[Activity::Electable, Activity::Waiting], host))
+            || self.has_higher_ranked_candidate(&[Activity::Electable, Activity::Waiting], host))
         .then_some(DeferralReason::BetterCampaignPossible)
     }
 

@@ -66,6 +66,22 @@ impl Storage {
         self.pending_writes.push(write);
     }
 
+    /// Returns the batch whose sync makes the whole log of `length` entries durable, or 0 if it is. Returns `None` if
+    /// two batches are pending, because a further write may then replace the second.
+    #[inline]
+    pub fn find_write_sequence(&self, length: u32) -> Option<u64> {
+        let durable_write = PendingWrite { sequence: 0, length: self.durable_length };
+        let write = self.pending_writes.last().copied().unwrap_or(durable_write);
+        (write.length == length && !self.pending_writes.is_full()).then_some(write.sequence)
+    }
+
+    /// Notes that `durable_length` entries are durable, and that the batch `sequence` has the others up to `length`.
+    pub fn replace_writes(&mut self, durable_length: u32, sequence: u64, length: u32) {
+        self.durable_length = durable_length;
+        self.pending_writes.clear();
+        self.pending_writes.push(PendingWrite { sequence, length });
+    }
+
     pub fn truncate(&mut self, length: u32) {
         self.durable_length = self.durable_length.min(length);
         for write in &mut self.pending_writes {

@@ -36,7 +36,8 @@ impl Replica {
         let supporters: ArrayVec<&Answer, { MAX_ANSWER_COUNT + 1 }> =
             self.get_answers().iter().filter(|answer| predicate(answer)).chain([&own_answer]).collect();
         let counts_successors = self.is_log_generation(self.get_highest_ballot());
-        let options = QuorumOptions { counts_successors, is_deletion_excluded };
+        let options =
+            QuorumOptions { forgotten_ids: self.get_forgotten_ids(), counts_successors, is_deletion_excluded };
         find_quorum(&self.get_deciding_configuration()?, options, &supporters)
     }
 
@@ -77,7 +78,7 @@ impl Replica {
     }
 
     /// Returns whether a node with one of `activities` has a better log, or an equal one and a better rank.
-    pub(super) fn has_better_rival(&self, activities: &[Activity], host: &impl Host) -> bool {
+    pub(super) fn has_higher_ranked_candidate(&self, activities: &[Activity], host: &impl Host) -> bool {
         let Some(configuration) = self.log.get_configuration() else { return false };
         let (position, local_rank) = (self.log.get_last_position(), configuration.get_rank(host.get_local().id));
         self.get_answers().iter().any(|Answer { member, status, .. }| {

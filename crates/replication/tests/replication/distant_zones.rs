@@ -70,12 +70,12 @@ fn a_leader_that_returns_during_the_election_causes_few_ballots() {
 fn a_recovery_by_all_nodes_takes_few_epochs() {
     assert_settles(4, 5000, |simulation, random| {
         // The recovery thus ends after the last restart, and no election follows it.
-        simulation.set_cluster_heard(false);
+        simulation.set_cluster_discovered(false);
         for index in 0..3 {
             simulation.cut_power(index);
             simulation.run_for(random.random_range(0..300));
         }
-        simulation.set_cluster_heard(true);
+        simulation.set_cluster_discovered(true);
     });
 }
 

@@ -79,7 +79,7 @@ fn assert_settled_by_term(simulation: &Simulation, max_term: u32, seed: u64) {
     assert!(term <= max_term && simulation.world.find_settled_leader().is_some(), "seed {seed} reached term {term}");
 }
 
-/// Constant delays keep two candidates in phase. See journal/duelling-leaders.md.
+/// Constant delays keep two candidates in phase. See journal/failover/duelling-leaders.md.
 #[test]
 fn a_leader_that_returns_during_an_election_does_not_duel_with_its_successor() {
     for seed in 0..2000 {
@@ -215,8 +215,8 @@ fn followers_notice_a_running_leader_that_has_dropped_the_room() {
 fn a_poll_and_an_append_between_suspected_nodes_do_not_trigger_each_other() {
     let mut world = Simulation::start(3).world;
     for observer in 0..3 {
-        let is_heard = |peer: usize| observer != 2 && peer != 2;
-        world.set_liveness(observer, world.detect_liveness(observer, is_heard, is_heard).unwrap());
+        let is_in_contact = |peer: usize| observer != 2 && peer != 2;
+        world.set_liveness(observer, world.detect_liveness(observer, is_in_contact, is_in_contact).unwrap());
     }
     for _ in 0..20 {
         std::mem::take(&mut world.packets).iter().for_each(|packet| world.deliver(packet));

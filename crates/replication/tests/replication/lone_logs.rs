@@ -32,12 +32,12 @@ fn leave_one_log(third_boot_id: BootId) -> Simulation {
 }
 
 #[test]
-fn a_lone_log_recovers_without_a_client_if_only_older_tombstones_were_deleted() {
+fn a_single_log_recovers_without_a_client_if_only_older_tombstones_were_deleted() {
     assert_eq!(leave_one_log(BootId(1)).wait_until_settled(), 0);
 }
 
 #[test]
-fn a_lone_log_needs_a_client_if_entry_0_has_no_time_for_the_node_that_deleted_tombstones() {
+fn a_single_log_needs_a_client_if_entry_0_has_no_time_for_the_node_that_deleted_tombstones() {
     let mut simulation = leave_one_log(BootId::UNKNOWN);
     simulation.run_for(3000);
     assert_eq!(simulation.get_replica(0).get_recoverability(), Some(Recoverability::NeedsClient));
@@ -48,7 +48,7 @@ fn a_lone_log_needs_a_client_if_entry_0_has_no_time_for_the_node_that_deleted_to
 
 /// Node 0 knows as much as in the previous test, but the deleted tombstone was this room's.
 #[test]
-fn an_undated_lone_log_does_not_revive_a_room_that_went_on_without_it() {
+fn an_undated_single_log_does_not_revive_a_room_that_went_on_without_it() {
     let mut simulation = Simulation::new(3, 0);
     simulation.world = World::create_room(3, [1; 3], std::array::from_fn(|index| index == 2));
     simulation.isolate(2);

@@ -1,6 +1,6 @@
 //! Restarts on a host whose marker proves that the disk is complete, or shows that it is not.
 
-use framelog_replication::RecoveryRule;
+use framelog_replication::{DISK_BOOT_COUNT, RecoveryRule};
 
 use crate::node::Node;
 use crate::simulation::Simulation;
@@ -184,10 +184,46 @@ fn a_successor_does_not_vote_again_in_the_term_of_its_forgotten_vote() {
 }
 
 #[test]
-#[should_panic(expected = "the condition did not hold within 10 s")]
-fn known_issue_a_successor_recovers_after_more_restarts_than_its_disk_lists() {
+fn a_successor_recovers_after_more_restarts_than_a_status_names() {
+    for restart_count in [DISK_BOOT_COUNT + 1, 3 * DISK_BOOT_COUNT] {
+        let mut simulation = Simulation::start(3);
+        simulation.isolate(0);
+        (0..restart_count).for_each(|_| simulation.kill(1));
+        simulation.wait_for_commit();
+    }
+}
+
+/// Returns a room in which node 0 has become a voter on a copy of its disk, and has committed a frame without node 1.
+pub fn commit_on_copy() -> Simulation {
+    let mut simulation = Simulation::new(3, 0);
+    simulation.is_player_connected = false;
+    simulation.wait_until_settled();
+    simulation.restart_with(0, |node| node.relocate(node.host.synced_count - 1));
+    simulation.wait_until_settled();
+    simulation.isolate(1);
+    simulation.run_for(500);
+    simulation.play_frames(1);
+    simulation
+}
+
+#[test]
+fn a_diverged_disk_is_no_log_for_a_voter_that_ran_on_its_copy() {
+    let mut simulation = commit_on_copy();
+    simulation.restart_with(0, Node::mount_former_disk);
+    simulation.restart(2, 0);
+    simulation.reconnect(1);
+    simulation.assert_paused(&[0, 1, 2]);
+    assert!(simulation.world.find_loss().is_some());
+}
+
+#[test]
+fn two_diverged_disks_are_logs_if_their_copies_never_voted() {
     let mut simulation = Simulation::start(3);
-    simulation.isolate(0);
-    (0..=framelog_replication::MAX_DISK_BOOT_COUNT).for_each(|_| simulation.kill(1));
-    simulation.wait_for_commit();
+    let record_counts = commit_without_node_1(&mut simulation);
+    simulation.cut_power(1);
+    [0, 2].into_iter().for_each(|index| simulation.restart_with(index, |node| node.relocate(record_counts[index])));
+    simulation.assert_paused(&[0, 2]);
+    [0, 2].into_iter().for_each(|index| simulation.restart_with(index, Node::mount_former_disk));
+    simulation.reconnect(1);
+    simulation.wait_until_settled();
 }

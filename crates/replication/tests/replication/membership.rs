@@ -99,7 +99,7 @@ fn membership_does_not_change_before_the_new_leader_has_committed_in_its_term() 
 }
 
 #[test]
-fn a_promoted_learner_that_has_not_heard_of_its_promotion_votes() {
+fn a_promoted_learner_that_has_no_notice_of_its_promotion_votes() {
     let mut simulation = Simulation::start(4);
     simulation.isolate(2);
     assert!(simulation.world.replace_member(0, 2, 3));

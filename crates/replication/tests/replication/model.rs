@@ -13,7 +13,7 @@ use framelog_replication::{BLOCK_ENTRY_COUNT, Replica};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use crate::late_boots::start_recovery_of_uncommitted_move;
-use crate::markers::relocate_leader;
+use crate::markers::{commit_on_copy, relocate_leader};
 use crate::node::{Node, get_node_index};
 use crate::simulation::Simulation;
 use crate::world::{World, compute_hash};
@@ -47,6 +47,8 @@ enum Prologue {
     RelocationAndKills,
     /// The leader has started on a second host, and the host of one follower has restarted.
     RelocationAndReboot,
+    /// Node 0 has become a voter on a second host, and node 1 lacks one committed frame.
+    RelocatedVoter,
     /// See [`start_recovery_of_uncommitted_move`].
     RecoveryOfUncommittedMove,
     /// The same, after all nodes but node 2 have promised.
@@ -58,6 +60,7 @@ impl Prologue {
         let mut simulation = match self {
             Self::None => return World::new(node_count),
             Self::LaggingFollower => Simulation::new(node_count, 0),
+            Self::RelocatedVoter => commit_on_copy(),
             Self::RecoveryOfUncommittedMove | Self::PromisesForUncommittedMove => start_recovery_of_uncommitted_move(),
             Self::RelocationAndKills | Self::RelocationAndReboot => relocate_leader(),
         };
@@ -97,6 +100,12 @@ struct Budget {
     relocation_count: u8,
     /// Further restarts on the host that a node has left, whose marker verifies an old disk.
     return_count: u8,
+    /// Whether a return instead brings that disk to the second host, whose marker shows that the two have diverged.
+    is_return_diverged: bool,
+    /// How many nodes stop for good. Each other node learns at any later step that an operator has forgotten them.
+    destruction_count: u8,
+    /// Whether they all learn that with the stop, for a smaller model.
+    is_forgotten_at_once: bool,
     /// How often a leader stops, losing its datagrams. It may wake at any later step, unaware of its successor.
     pause_count: u8,
     replacement_count: u8,
@@ -124,7 +133,7 @@ impl Budget {
     }
 
     fn count_disk_faults(self) -> u8 {
-        self.disk_fault_count + self.wipe_count + self.return_count
+        self.disk_fault_count + self.wipe_count + self.return_count + self.destruction_count
     }
 }
 
@@ -152,6 +161,8 @@ enum Action {
     Return { node: usize },
     ShowReceipt { node: usize },
     Wipe { node: usize },
+    Destroy { node: usize },
+    Forget { observer: usize, node: usize },
     Pause { leader: usize },
     Resume,
     Flush { node: usize },
@@ -164,13 +175,16 @@ struct State {
     /// A bit for each node that is cut off from node 0's side.
     side_mask: u8,
     paused_node: Option<usize>,
+    /// A bit for each node that has stopped for good.
+    destroyed_mask: u8,
     /// The number of `ExpireTimers` steps since the last fault.
     timeout_count: usize,
 }
 
 impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (&self.world, self.budget, self.side_mask, self.paused_node, self.timeout_count).hash(hasher);
+        (&self.world, self.budget, self.side_mask, self.paused_node, self.destroyed_mask, self.timeout_count)
+            .hash(hasher);
     }
 }
 
@@ -204,7 +218,18 @@ impl State {
     }
 
     fn is_running(&self, node: usize) -> bool {
-        self.paused_node != Some(node)
+        self.paused_node != Some(node) && !self.is_destroyed(node)
+    }
+
+    fn is_destroyed(&self, node: usize) -> bool {
+        self.destroyed_mask >> node & 1 == 1
+    }
+
+    /// Iterates over the running nodes, each with a destroyed node that it has not forgotten.
+    fn iter_unforgotten_pairs(&self) -> impl Iterator<Item = (usize, usize)> {
+        let destroyed_nodes = (0..self.world.get_node_count()).filter(|&node| self.is_destroyed(node));
+        (destroyed_nodes.flat_map(|node| self.get_nodes().map(move |observer| (observer, node))))
+            .filter(|&(observer, node)| !self.world.get_node(observer).host.is_forgotten[node])
     }
 
     fn detect_liveness(&self, node: usize) -> Option<crate::world::Liveness> {
@@ -237,7 +262,7 @@ impl State {
     }
 
     fn is_fully_connected(&self) -> bool {
-        self.side_mask == 0 && self.paused_node.is_none()
+        self.side_mask == 0 && self.paused_node.is_none() && self.destroyed_mask == 0
     }
 
     /// Returns whether a side of the partition that has two of three nodes lacks a leader that has committed.
@@ -346,9 +371,22 @@ impl State {
             }
             Action::Return { node } => {
                 spend(&mut budget.return_count);
-                world.update_node(node, Node::return_to_former_disk);
+                let restart_node =
+                    if budget.is_return_diverged { Node::mount_former_disk } else { Node::return_to_former_disk };
+                world.update_node(node, restart_node);
                 world.advance(node);
             }
+            Action::Destroy { node } => {
+                spend(&mut budget.destruction_count);
+                self.destroyed_mask |= 1 << node;
+                // Its own datagrams still arrive.
+                world.packets.retain(|packet| packet.get_link().1 != node);
+                old_packet_count = world.packets.len();
+                for observer in (0..world.get_node_count()).filter(|_| budget.is_forgotten_at_once) {
+                    world.forget_node(observer, node);
+                }
+            }
+            Action::Forget { observer, node } => world.forget_node(observer, node),
             Action::Pause { leader } => {
                 spend(&mut budget.pause_count);
                 (self.paused_node, old_packet_count) = (Some(leader), 0);
@@ -420,6 +458,8 @@ impl State {
         actions.extend(self.get_nodes().filter(|_| budget.relocation_count > 0).map(|node| Action::Relocate { node }));
         let can_return = |node: &usize| budget.return_count > 0 && world.get_node(*node).host.has_former_disk();
         actions.extend(self.get_nodes().filter(can_return).map(|node| Action::Return { node }));
+        actions.extend(self.get_nodes().filter(|_| budget.destruction_count > 0).map(|node| Action::Destroy { node }));
+        actions.extend(self.iter_unforgotten_pairs().map(|(observer, node)| Action::Forget { observer, node }));
         actions.extend(self.paused_node.map(|_| Action::Resume));
         for leader in world.get_leaders().filter(|&leader| self.is_running(leader)) {
             actions.extend((budget.pause_count > 0 && self.paused_node.is_none()).then_some(Action::Pause { leader }));
@@ -452,7 +492,8 @@ impl Model for ReplicationModel {
     /// Starts with entry 0 committed on three nodes, or after the prologue.
     fn init_states(&self) -> Vec<State> {
         let world = self.budget.prologue.create_world(self.node_count);
-        let mut state = State { world, budget: self.budget, side_mask: 0, paused_node: None, timeout_count: 0 };
+        let mut state =
+            State { world, budget: self.budget, side_mask: 0, paused_node: None, destroyed_mask: 0, timeout_count: 0 };
         if self.budget.prologue == Prologue::None {
             state.run_without_faults();
         }
@@ -507,6 +548,22 @@ impl Model for ReplicationModel {
                     || state.world.find_loss().is_some()
                     || (model.has_two_damaged_disks(state) && !state.get_nodes().any(has_log))
             }),
+            Property::always(
+                "a room commits or is reported as lost once its destroyed nodes are forgotten",
+                |_, state: &State| {
+                    let has_log = |node| get_log_length(&state.world, node) > 0;
+                    let has_outcome = |node| {
+                        let replica = state.world.find_replica(node);
+                        replica.is_some_and(|replica| replica.is_current_leader() || replica.get_loss().is_some())
+                    };
+                    state.destroyed_mask == 0
+                        || state.side_mask != 0
+                        || state.iter_unforgotten_pairs().next().is_some()
+                        || state.get_next_step().is_some()
+                        || state.get_nodes().any(has_outcome)
+                        || !state.get_nodes().any(has_log)
+                },
+            ),
             Property::always("two of three nodes commit after process restarts", |model: &Self, state: &State| {
                 let Budget { markers, relocation_count, prologue, .. } = model.budget;
                 (model.node_count, markers, relocation_count, prologue) != (3, Markers::Kept, 0, Prologue::None)
@@ -569,6 +626,11 @@ define_checks! {
     stale_marker: 3, { relocation_count: 1, return_count: 1, partition_count: 1 };
     stale_marker_after_kills: 3, { prologue: Prologue::RelocationAndKills, return_count: 1, partition_count: 2 };
     stale_marker_after_reboot: 3, { prologue: Prologue::RelocationAndReboot, return_count: 1, partition_count: 2 };
+    diverged_disk: 3, { relocation_count: 1, return_count: 1, is_return_diverged: true, partition_count: 1 };
+    diverged_and_wiped_disks: 3, { prologue: Prologue::RelocatedVoter, return_count: 1, is_return_diverged: true, wipe_count: 1, partition_count: 1 };
+    forgotten_node: 3, { prologue: Prologue::LaggingFollower, destruction_count: 1, restart_count: 1 };
+    two_forgotten_nodes: 3, { destruction_count: 2, is_forgotten_at_once: true, restart_count: 1 };
+    forgotten_node_in_a_recovery: 4, { prologue: Prologue::PromisesForUncommittedMove, destruction_count: 1, is_forgotten_at_once: true, partition_count: 1, initial_side_mask: 0b0110 };
     late_boot: 4, { prologue: Prologue::PromisesForUncommittedMove, wipe_count: 1, partition_count: 1, initial_side_mask: 0b0110 };
     deposed_leader: 3, { pause_count: 1, proposal_count: 2, reordering_count: 1 };
     successor_beside_deposed_leader: 3, { proposal_count: 1, restart_count: 1, markers: Markers::Kept, partition_count: 1, restart_exclusion_mask: 0b011, initial_side_mask: 0b110 };
@@ -582,6 +644,14 @@ define_checks! {
     deep_election: 3, { proposal_count: 2, partition_count: 3 };
     #[ignore = "minutes"]
     deep_reordering: 3, { proposal_count: 1, partition_count: 1, reordering_count: 4 };
+    #[ignore = "minutes"]
+    deep_forgotten_node_in_a_move: 4, { replacement_count: 1, destruction_count: 1, is_forgotten_at_once: true, restart_count: 1, proposal_count: 1 };
+    #[ignore = "minutes"]
+    deep_forgotten_node: 3, { destruction_count: 1, restart_count: 1, proposal_count: 1, initial_side_mask: 0b010, partition_count: 1 };
+    #[ignore = "minutes"]
+    deep_forgotten_node_after_reboots: 3, { prologue: Prologue::LaggingFollower, destruction_count: 1, restart_count: 2 };
+    #[ignore = "minutes"]
+    deep_forgotten_node_in_a_recovery: 4, { prologue: Prologue::PromisesForUncommittedMove, destruction_count: 1, partition_count: 1, initial_side_mask: 0b0110 };
     #[ignore = "minutes"]
     deep_late_boot: 4, { prologue: Prologue::RecoveryOfUncommittedMove, wipe_count: 1, partition_count: 2 };
     #[ignore = "minutes"]

@@ -1,13 +1,13 @@
 //! One simulated node: a `Host` with an in-memory WAL, and what it holds of the room.
 
-use std::hash::{Hash, Hasher};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher, Hash, Hasher};
 use std::net::SocketAddr;
 use std::sync::Arc;
 
 use framelog_protocol::{BootId, Member, MemberId, NodeId, ServerId, Zone};
 use framelog_replication::{
-    AcknowledgementQueue, AppendBatch, BatchSender, DeletionWatermark, Envelope, HandleIssuer, Host,
-    MAX_DISK_BOOT_COUNT, MAX_MESSAGE_BYTES, Replica, Restorer, RoomState, ShortAppend, Tombstone,
+    AcknowledgementQueue, AppendBatch, BatchSender, DISK_BOOT_COUNT, DeletionWatermark, Envelope, HandleIssuer, Host,
+    MAX_MESSAGE_BYTES, ReceivedAppend, Replica, Restorer, RoomState, ShortAppend, Tombstone,
 };
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -43,6 +43,7 @@ struct Marker {
     /// 0 if the host has no marker for the WAL.
     verified_boot_count: usize,
     is_outdated: bool,
+    is_diverged: bool,
 }
 
 /// The WAL and the marker of a host that a node has left.
@@ -66,9 +67,10 @@ pub struct TestHost {
     pub disk_boots: (Vec<BootId>, Vec<usize>),
     marker: Marker,
     former_disk: Option<Box<FormerDisk>>,
-    pub has_heard_of_cluster: bool,
+    pub has_discovered_cluster: bool,
     pub deletion_watermark: Option<DeletionWatermark>,
     pub is_silent: [bool; MAX_NODE_COUNT],
+    pub is_forgotten: [bool; MAX_NODE_COUNT],
     /// The newest boot of each node that the failure detector has noticed.
     pub known_boots: [u64; MAX_NODE_COUNT],
     pub round_trips_us: [u64; MAX_NODE_COUNT],
@@ -92,11 +94,12 @@ impl TestHost {
             synced_count: 0,
             deleted_count: 0,
             disk_boots: (vec![local.id.boot_id], vec![0]),
-            marker: Marker { verified_boot_count: 1, is_outdated: false },
+            marker: Marker { verified_boot_count: 1, ..Marker::default() },
             former_disk: None,
-            has_heard_of_cluster: true,
+            has_discovered_cluster: true,
             deletion_watermark: None,
             is_silent: [false; MAX_NODE_COUNT],
+            is_forgotten: [false; MAX_NODE_COUNT],
             known_boots: [1; MAX_NODE_COUNT],
             round_trips_us: [0; MAX_NODE_COUNT],
             has_link_queue: false,
@@ -160,19 +163,27 @@ impl Host for TestHost {
 
     fn get_disk_boots(&self) -> &[BootId] {
         let boot_ids = &self.disk_boots.0;
-        &boot_ids[boot_ids.len().saturating_sub(MAX_DISK_BOOT_COUNT)..]
+        &boot_ids[boot_ids.len().saturating_sub(DISK_BOOT_COUNT.max(self.marker.verified_boot_count))..]
     }
 
     fn get_verified_boot_count(&self) -> usize {
-        self.marker.verified_boot_count.min(MAX_DISK_BOOT_COUNT)
+        self.marker.verified_boot_count
     }
 
     fn is_disk_outdated(&self) -> bool {
         self.marker.is_outdated
     }
 
-    fn has_heard_of_cluster(&self) -> bool {
-        self.has_heard_of_cluster
+    fn is_disk_diverged(&self) -> bool {
+        self.marker.is_diverged
+    }
+
+    fn is_forgotten(&self, node_id: NodeId) -> bool {
+        self.is_forgotten.get(node_id.server_id.0 as usize) == Some(&true)
+    }
+
+    fn has_discovered_cluster(&self) -> bool {
+        self.has_discovered_cluster
     }
 
     fn get_logical_time(&self, member: &Member) -> u64 {
@@ -222,6 +233,34 @@ impl Host for TestHost {
         }
         u64::from(u32::MAX) - (self.local.id.boot_id.0 * 8 + get_node_index(self.local.id) as u64) * 1_000_003
     }
+}
+
+/// Passes `append` to `replica`, and checks that a buffer which takes it has the same effects.
+fn handle_short_append(
+    now_us: u64,
+    sender_id: MemberId,
+    append: &ReceivedAppend,
+    replica: &mut Replica,
+    host: &mut TestHost,
+) -> bool {
+    let is_before_deadline = replica.get_next_deadline_us().is_none_or(|deadline_us| now_us < deadline_us);
+    let buffered = replica.create_buffer().filter(|_| is_before_deadline).and_then(|mut buffer| {
+        buffer.push_append(sender_id, append, |_| true, host).then(|| {
+            let mut copy = replica.clone();
+            copy.apply_buffer(&buffer);
+            (true, compute_hash(&copy), host.records.pop(), host.outbox.len())
+        })
+    });
+    let is_accepted = replica.handle_short_append(now_us, sender_id, append, host);
+    if let Some(buffered) = buffered {
+        let expected = (is_accepted, compute_hash(replica), host.records.last().cloned(), host.outbox.len());
+        assert_eq!(buffered, expected, "a buffer differs from its replica");
+    }
+    is_accepted
+}
+
+fn compute_hash(replica: &Replica) -> u64 {
+    BuildHasherDefault::<DefaultHasher>::default().hash_one(replica)
 }
 
 #[derive(Clone, Debug, Hash)]
@@ -301,7 +340,7 @@ impl Node {
     fn receive_batch(&mut self, sender: &Member, bytes: &[u8]) {
         let (Self { host, slot, now_us }, Ok(batch)) = (self, AppendBatch::decode(bytes)) else { return };
         let acknowledgement = batch.apply(|append| match slot {
-            Slot::Replica(replica) => replica.handle_short_append(*now_us, sender.id, append, host),
+            Slot::Replica(replica) => handle_short_append(*now_us, sender.id, append, replica, host),
             _ => false,
         });
         host.acknowledgements.push(host.records.len() as u64, sender, acknowledgement);
@@ -366,13 +405,20 @@ impl Node {
         self.restart_process(self.host.synced_count);
     }
 
+    /// Restarts with the disk that the node has last left, on the host whose marker shows that its copy was shorter.
+    pub fn mount_former_disk(&mut self) {
+        self.host.former_disk.as_mut().expect("the node has relocated").marker =
+            Marker { is_diverged: true, ..Marker::default() };
+        self.return_to_former_disk();
+    }
+
     /// Restarts under a new boot id, with the disk as it was after `record_count` records. A disk that loses all of
     /// its records is a new one, which no marker lists.
     pub fn restart_process(&mut self, record_count: usize) {
         let host = &mut self.host;
         if record_count < host.synced_count {
             let is_outdated = host.marker.verified_boot_count > 0 && record_count > 0;
-            host.marker = Marker { verified_boot_count: 0, is_outdated };
+            host.marker = Marker { is_outdated, ..Marker::default() };
         }
         host.marker.verified_boot_count += 1;
         host.local.id.boot_id.0 += 1;

@@ -6,7 +6,7 @@ use std::ops::Range;
 use std::panic::catch_unwind;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use framelog_replication::{Loss, MAX_DISK_BOOT_COUNT, MAX_PAYLOAD_BYTES};
+use framelog_replication::{DISK_BOOT_COUNT, Loss, MAX_PAYLOAD_BYTES};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -224,7 +224,7 @@ fn run_seed(seed: u64, is_traced: bool) {
         schedule.run_faults();
         // After that many restarts a voter that never received the log cannot be told from a second lost disk.
         let has_forgotten_boot =
-            boots.iter().zip(get_boots(&schedule)).any(|(old, new)| new - old >= MAX_DISK_BOOT_COUNT as u64);
+            boots.iter().zip(get_boots(&schedule)).any(|(old, new)| new - old >= DISK_BOOT_COUNT as u64);
         if has_forgotten_boot && schedule.faulty_node.is_some() {
             schedule.heal();
             return schedule.simulation.play_frames(100);

@@ -1,7 +1,7 @@
 //! Restarts that lose the marker, with intact, old and empty disks.
 
 use framelog_protocol::BootId;
-use framelog_replication::{MAX_DISK_BOOT_COUNT, RecoveryRule};
+use framelog_replication::{DISK_BOOT_COUNT, RecoveryRule};
 
 use crate::node::{Node, Slot};
 use crate::simulation::Simulation;
@@ -122,7 +122,7 @@ fn a_recovery_by_all_finishes_although_a_former_member_that_its_coordinator_does
     assert!(simulation.wait_until(|simulation| simulation.world.get_leaders().next().is_some()) < 1500);
 }
 
-/// The learners have the whole log, and never poll each other. See journal/duelling-leaders.md.
+/// The learners have the whole log, and never poll each other. See journal/failover/duelling-leaders.md.
 #[test]
 fn abandoned_learners_do_not_interrupt_a_slow_promise() {
     for delay_ms in (0..480).step_by(20) {
@@ -213,7 +213,7 @@ fn a_recovery_by_all_keeps_the_promise_of_a_node_that_is_then_suspected() {
 }
 
 #[test]
-fn a_recovery_by_all_outlasts_syncs_that_are_longer_than_the_first_wait_of_a_rival() {
+fn a_recovery_by_all_outlasts_syncs_that_are_longer_than_the_first_wait_of_a_competitor() {
     for slow_index in 0..3 {
         let mut simulation = Simulation::start(3);
         simulation.sync_duration_ms[slow_index] = 2500;
@@ -244,14 +244,14 @@ fn a_recovery_by_all_gives_players_750_ms_to_show_a_receipt() {
 fn a_recovery_by_all_waits_for_most_of_the_cluster_and_then_as_long_again_up_to_3_s() {
     for (isolation_ms, expected_ms) in [(1750, 500..1100), (9000, 2700..3100)] {
         let mut simulation = Simulation::start(3);
-        simulation.set_cluster_heard(false);
+        simulation.set_cluster_discovered(false);
         simulation.isolate(2);
         (0..3).for_each(|index| simulation.cut_power(index));
         simulation.run_for(750);
         simulation.reconnect(2);
         simulation.run_for(isolation_ms - 750);
         assert_eq!(simulation.world.get_leaders().next(), None);
-        simulation.set_cluster_heard(true);
+        simulation.set_cluster_discovered(true);
         let duration_ms = simulation.wait_for_commit();
         assert!(expected_ms.contains(&duration_ms), "{duration_ms} ms after an isolation of {isolation_ms} ms");
     }
@@ -430,7 +430,7 @@ fn all_nodes_recover_an_uncommitted_creation_after_the_disks_have_forgotten_its_
     let mut simulation = Simulation::new(3, 0);
     simulation.isolate(2);
     simulation.run_for(10);
-    (0..=MAX_DISK_BOOT_COUNT).for_each(|_| (0..3).for_each(|index| simulation.cut_power(index)));
+    (0..=DISK_BOOT_COUNT).for_each(|_| (0..3).for_each(|index| simulation.cut_power(index)));
     simulation.reconnect(2);
     simulation.wait_until_settled();
 }

@@ -37,7 +37,7 @@ pub struct Simulation {
     in_flight: BTreeMap<(u64, u64), Packet>,
     /// The completion time and record count of each node's running sync.
     running_syncs: [Option<(u64, usize)>; MAX_NODE_COUNT],
-    last_heard_ms: [[u64; MAX_NODE_COUNT]; MAX_NODE_COUNT],
+    last_contact_time_ms: [[u64; MAX_NODE_COUNT]; MAX_NODE_COUNT],
     proposal_count: u32,
 }
 
@@ -61,7 +61,7 @@ impl Simulation {
             sent_count: 0,
             in_flight: BTreeMap::new(),
             running_syncs: Default::default(),
-            last_heard_ms: Default::default(),
+            last_contact_time_ms: Default::default(),
             proposal_count: 0,
         }
     }
@@ -104,9 +104,9 @@ impl Simulation {
         self.is_link_down[second][first] = is_down;
     }
 
-    pub fn set_cluster_heard(&mut self, is_heard: bool) {
+    pub fn set_cluster_discovered(&mut self, is_in_contact: bool) {
         for index in 0..self.world.get_node_count() {
-            self.world.update_node(index, |node| node.host.has_heard_of_cluster = is_heard);
+            self.world.update_node(index, |node| node.host.has_discovered_cluster = is_in_contact);
         }
     }
 
@@ -204,11 +204,12 @@ impl Simulation {
         for &index in &running {
             self.world.set_time(index, self.now_ms * 1000);
             for &peer in running.iter().filter(|&&peer| !self.is_link_down[peer][index]) {
-                self.last_heard_ms[peer][index] = self.now_ms;
+                self.last_contact_time_ms[peer][index] = self.now_ms;
             }
-            let is_heard = |peer: usize| self.now_ms < self.last_heard_ms[peer][index] + SUSPICION_TIMEOUT_MS;
-            let is_running = |peer: usize| self.now_ms == self.last_heard_ms[peer][index];
-            if let Some(liveness) = self.world.detect_liveness(index, is_heard, is_running) {
+            let is_in_contact =
+                |peer: usize| self.now_ms < self.last_contact_time_ms[peer][index] + SUSPICION_TIMEOUT_MS;
+            let is_running = |peer: usize| self.now_ms == self.last_contact_time_ms[peer][index];
+            if let Some(liveness) = self.world.detect_liveness(index, is_in_contact, is_running) {
                 self.world.set_liveness(index, liveness);
             }
         }

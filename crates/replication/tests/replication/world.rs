@@ -191,18 +191,18 @@ impl World {
         Arc::make_mut(&mut self.nodes[index].node).now_us = now_us;
     }
 
-    /// Returns the new conclusion of the failure detector of `observer`, if it has one. `is_heard` selects the nodes
+    /// Returns the new conclusion of the failure detector of `observer`, if it has one. `is_in_contact` selects the nodes
     /// that it has heard recently, and `is_running` those whose heartbeats arrive now.
     pub fn detect_liveness(
         &self,
         observer: usize,
-        is_heard: impl Fn(usize) -> bool,
+        is_in_contact: impl Fn(usize) -> bool,
         is_running: impl Fn(usize) -> bool,
     ) -> Option<Liveness> {
         let host = &self.get_node(observer).host;
         let mut liveness = (host.is_silent, host.known_boots);
         for index in 0..self.nodes.len() {
-            liveness.0[index] = index != observer && !is_heard(index);
+            liveness.0[index] = index != observer && !is_in_contact(index);
             if index == observer || is_running(index) {
                 liveness.1[index] = self.get_member(index).id.boot_id.0;
             }
@@ -214,6 +214,12 @@ impl World {
         self.update_node(observer, |node| (node.host.is_silent, node.host.known_boots) = liveness);
         self.call(observer, |replica, now_us, host| replica.handle_liveness_change(now_us, host));
         self.update_node(observer, Node::notify_former_members);
+    }
+
+    /// Tells `observer` that the disk of node `index` is destroyed.
+    pub fn forget_node(&mut self, observer: usize, index: usize) {
+        self.update_node(observer, |node| node.host.is_forgotten[index] = true);
+        self.advance(observer);
     }
 
     /// Connects a player, whose receipt proves `prefix`, to the node if that has no leader.

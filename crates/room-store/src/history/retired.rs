@@ -2,7 +2,7 @@
 //!
 //! An unreachable voter is replaced before its successor has the prefix, so its files may be the last copy. Its node
 //! offers them to the room's members, and deletes them once three voters have acknowledged a complete prefix. See
-//! journal/retired-history-files.md.
+//! journal/storage/retired-history-files.md.
 
 use std::collections::{BTreeMap, BTreeSet};
 

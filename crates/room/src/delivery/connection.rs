@@ -4,13 +4,15 @@ use std::net::SocketAddr;
 use std::num::NonZeroU32;
 
 use framelog_protocol::{
-    Cadence, Channel, Downstream, EntrySpan, Grant, HandshakeNonce, Hello, HelloReply, History, LinkState, OpenError,
-    RECEIPT_OVERHEAD_BYTES, ReplicaRole, RoomSettings, SessionId, SlotKind, Timing, Transfer, Upstream, WelcomeCookie,
-    count_predictable_frames,
+    Cadence, Channel, Downstream, EntrySpan, Grant, HandshakeNonce, Hello, HelloReply, History, LinkSample, LinkState,
+    OpenError, RECEIPT_OVERHEAD_BYTES, ReplicaRole, RoomSettings, SILENCE_GRACE_US, SessionId, SlotKind, Timing,
+    Transfer, Upstream, WelcomeCookie, count_predictable_frames,
 };
 use framelog_replication::{Log, Replica};
 
-use super::path::Path;
+use super::congestion::QueueState;
+use super::link_meter::LinkMeter;
+use super::path::{ACTIVITY_TIMEOUT_US, Arrival, ArrivalOrder, Paths};
 use super::send_window::{SendWindow, SpanKind};
 use crate::message::Sender;
 use crate::sequencer::{Schedule, get_presence_timeout_us};
@@ -18,9 +20,10 @@ use crate::{Host, TrafficClass, TrafficContent};
 
 /// A message that arrives this long after the last datagram to its client is answered, even with nothing new. It
 /// exceeds a 60 Hz tick, so live frames suppress answers, and it keeps a waiting leader from looking dead. A leader adds
-/// the time for which it may defer frames.
+/// the time for which it may defer frames, and the grace of a client that tolerates silence.
 const ANSWER_INTERVAL_US: u64 = 21_000;
 /// Deferred frames wait this much longer than the next frame takes on schedule, for the jitter of its commit.
+/// Half of the client's grace is added, which covers most waits for a late input.
 const DEFERRAL_MARGIN_US: u64 = 4000;
 /// Spectators get frames in batches, which saves two datagrams in three.
 const SPECTATOR_INTERVAL_US: u64 = 45_000;
@@ -57,6 +60,14 @@ pub(super) struct Offer<'a> {
     pub cached_receipt: Option<(u32, u32)>,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct OpenedDatagram {
+    byte_count: usize,
+    sequence: u32,
+    /// The highest sequence number before this datagram.
+    previous_sequence: u32,
+}
+
 /// What only the handshake, a spectator's delay and a snapshot's transfer read.
 #[derive(Debug)]
 struct ColdState {
@@ -69,6 +80,8 @@ struct ColdState {
     transfer_budget_full_us: u64,
     /// The entries below this length have each paid for one datagram of a backlog or a repair.
     spent_length: u32,
+    was_denied_budget: bool,
+    link_meter: LinkMeter,
 }
 
 #[derive(Debug)]
@@ -100,14 +113,13 @@ pub(super) struct Connection {
     /// The length that includes the deferred frames.
     deferred_length: u32,
     cadence: Cadence,
-    was_denied_budget: bool,
     /// Whether the budget or the history file has held entries back since the latest message.
     is_throttled: bool,
     /// The number of further messages that report which upstream datagrams were lost.
     loss_report_count: u8,
     checksum_acknowledgement: Option<NonZeroU32>,
     window: SendWindow,
-    path: Path,
+    paths: Paths,
     channel: Channel,
     cold: Box<ColdState>,
 }
@@ -135,7 +147,6 @@ impl Connection {
             next_timing_us: 0,
             last_received_us: now_us,
             silent_from_us: 0,
-            was_denied_budget: false,
             is_throttled: false,
             loss_report_count: 0,
             last_sent_us: 0,
@@ -145,7 +156,7 @@ impl Connection {
             cadence: Cadence::default(),
             checksum_acknowledgement: None,
             window: SendWindow::new(),
-            path: Path::new(source),
+            paths: Paths::new(source),
             channel: hello.create_server_channel(&server_nonce, cookie.connection_id),
             cold: Box::new(ColdState {
                 client_nonce: hello.client_nonce,
@@ -154,6 +165,8 @@ impl Connection {
                 is_confirmed: false,
                 transfer_budget_full_us: 0,
                 spent_length: 0,
+                was_denied_budget: false,
+                link_meter: LinkMeter::default(),
             }),
         }
     }
@@ -187,7 +200,7 @@ impl Connection {
 
     /// Makes the client prove that it receives at its address, to which no welcome may have gone.
     pub fn start_path_validation(&mut self, host: &mut impl Host) {
-        self.path.start_validation(host.get_random() as u32);
+        self.paths.start_validation(host.get_random() as u32);
     }
 
     /// Returns whether the hello may have been a replay: the client has neither confirmed the welcome nor used the channel.
@@ -196,7 +209,7 @@ impl Connection {
     }
 
     pub fn get_address(&self) -> SocketAddr {
-        self.path.address
+        self.paths.get_main_address()
     }
 
     pub fn get_last_received_us(&self) -> u64 {
@@ -205,6 +218,15 @@ impl Connection {
 
     pub fn find_round_trip_us(&self) -> Option<u64> {
         self.window.find_round_trip_us()
+    }
+
+    pub fn take_link_sample(&mut self) -> Option<LinkSample> {
+        let round_trip_us = self.window.find_latest_round_trip_us();
+        self.cold.link_meter.take_sample(self.channel.get_highest_received_sequence(), round_trip_us)
+    }
+
+    pub fn get_queue_state(&self) -> QueueState {
+        self.window.get_queue_state(self.cadence, self.channel.get_loss_mask() != 0)
     }
 
     /// Returns when the client last asked for entries, unless it has since counted as silent.
@@ -304,7 +326,7 @@ impl Connection {
     /// Returns whether [`Self::send`] would have anything to say.
     #[inline]
     pub fn has_work(&self, visible_length: u32) -> bool {
-        self.needs_answer || self.window.has_due_entries(visible_length)
+        self.needs_answer || self.window.has_due_entries(visible_length) || self.paths.has_due_probe()
     }
 
     /// Lets the unsent entries of the committed `history` wait for the next frame if they may, and returns until when.
@@ -332,53 +354,109 @@ impl Connection {
 
     /// Answers the connection's hello, or a copy of it, at `source`.
     pub fn send_welcome(&mut self, source: SocketAddr, hello: &Hello, host: &mut impl Host) {
-        self.path.handle_welcome(source, || host.get_random() as u32);
+        self.paths.handle_welcome(source, || host.get_random() as u32);
         let reply = HelloReply::Welcome(self.channel.get_connection_id());
         host.get_client_datagrams()
             .push_with(source, |buffer| hello.seal_reply(&self.cold.server_nonce, &reply, buffer));
     }
 
-    /// Opens `datagram` in place, and returns its message.
+    /// Opens `datagram` in place, and returns its message for [`Self::receive`].
     #[inline]
-    pub fn receive<'a>(
+    pub fn open<'a>(&mut self, datagram: &'a mut [u8]) -> Result<(OpenedDatagram, &'a [u8]), OpenError> {
+        let (byte_count, previous_sequence) = (datagram.len(), self.channel.get_highest_received_sequence());
+        let (sequence, message) = self.channel.open(datagram)?;
+        Ok((OpenedDatagram { byte_count, sequence, previous_sequence }, message))
+    }
+
+    /// Takes in the message of the datagram that was opened last, and completes its link state.
+    #[inline(always)]
+    pub fn receive(
         &mut self,
         now_us: u64,
         source: SocketAddr,
-        datagram: &'a mut [u8],
+        OpenedDatagram { byte_count, sequence, previous_sequence }: OpenedDatagram,
+        upstream: &mut Upstream,
         settings: Option<&RoomSettings>,
         host: &mut impl Host,
-    ) -> Result<Upstream<'a>, OpenError> {
-        let (byte_count, previous_sequence) = (datagram.len(), self.channel.get_highest_received_sequence());
-        let (sequence, message) = self.channel.open(datagram)?;
-        let mut upstream = Upstream::decode(message)?;
+    ) {
         upstream.restore_link_state(self.link_state);
-        if sequence.saturating_sub(previous_sequence) > 1 {
-            self.loss_report_count = LOSS_REPORT_COUNT;
+        if sequence != previous_sequence.wrapping_add(1) {
+            self.cold.link_meter.handle_irregular_arrival(sequence, previous_sequence);
+            if sequence > previous_sequence {
+                self.loss_report_count = LOSS_REPORT_COUNT;
+            }
         }
+        let is_newest = sequence == self.channel.get_highest_received_sequence();
+        let order = if is_newest { ArrivalOrder::Newest } else { ArrivalOrder::Reordered };
+        let is_new_path = !self.paths.is_only_address(source)
+            && self.update_paths(now_us, (source, byte_count), (sequence, order), &{ *upstream }, host);
         // A reordered message may hold inputs that no later one repeats, but the rest of it is stale.
-        if sequence == self.channel.get_highest_received_sequence() {
-            self.handle_upstream(now_us, (source, byte_count), &upstream, settings, host);
+        if is_newest {
+            self.handle_upstream(now_us, is_new_path, upstream, settings);
+        } else if is_new_path {
+            self.restart_stream(now_us, &{ *upstream });
         }
-        Ok(upstream)
     }
 
-    /// Takes in the newest message, which came in a datagram of `byte_count` bytes.
-    #[inline]
-    fn handle_upstream(
+    /// Takes in a copy of a datagram that [`Self::open`] has opened. It shows only that the path from `source` is active,
+    /// and counts as a replay unless that path is validated.
+    #[cold]
+    pub fn receive_duplicate(
+        &mut self,
+        now_us: u64,
+        source: SocketAddr,
+        datagram: &mut [u8],
+        host: &mut impl Host,
+    ) -> Result<(), OpenError> {
+        if self.paths.is_only_address(source) || now_us > self.last_received_us + ACTIVITY_TIMEOUT_US {
+            return Err(OpenError::Replayed);
+        }
+        let byte_count = datagram.len();
+        let (sequence, message) = self.channel.open_duplicate(datagram)?;
+        let mut upstream = Upstream::decode(message)?;
+        upstream.restore_link_state(self.link_state);
+        if self.update_paths(now_us, (source, byte_count), (sequence, ArrivalOrder::Duplicate), &upstream, host) {
+            self.restart_stream(now_us, &upstream);
+        }
+        self.paths.is_validated(source).then_some(()).ok_or(OpenError::Replayed)
+    }
+
+    /// Returns whether the stream now goes to an address that has not had all of it.
+    #[inline(never)]
+    fn update_paths(
         &mut self,
         now_us: u64,
         (source, byte_count): (SocketAddr, usize),
+        (sequence, order): (u32, ArrivalOrder),
+        upstream: &Upstream,
+        host: &mut impl Host,
+    ) -> bool {
+        let (path_response, is_interrupted) = (upstream.path_response, upstream.get_receipt().is_some());
+        let arrival = Arrival { now_us, source, byte_count, sequence, order, path_response, is_interrupted };
+        !upstream.is_transfer && self.paths.handle_arrival(&arrival, || host.get_random() as u32)
+    }
+
+    #[cold]
+    fn restart_stream(&mut self, now_us: u64, upstream: &Upstream) {
+        self.window.restart();
+        self.window.handle_acknowledgement(now_us, upstream, self.cadence);
+        self.needs_answer = true;
+    }
+
+    /// Takes in the newest message.
+    #[inline(always)]
+    fn handle_upstream(
+        &mut self,
+        now_us: u64,
+        is_new_path: bool,
         upstream: &Upstream,
         settings: Option<&RoomSettings>,
-        host: &mut impl Host,
     ) {
         if upstream.is_transfer {
             // A timing report describes the newest datagram, whatever it holds.
             self.last_received_us = now_us;
             return;
         }
-        let draw_challenge = || host.get_random() as u32;
-        let is_new_path = self.path.handle_datagram(source, byte_count, upstream.path_response, draw_challenge);
         if is_new_path || self.is_unsolicited {
             self.window.restart();
             self.is_unsolicited = false;
@@ -386,7 +464,8 @@ impl Connection {
             self.window.end_silence(upstream.acknowledged_length);
         }
         if let Some(settings) = settings
-            && (upstream.wait_tolerance_2ms != self.link_state.wait_tolerance_2ms || self.cadence == Cadence::default())
+            && (upstream.wait_tolerance_2ms != self.link_state.wait_tolerance_2ms
+                || self.cadence.get_frames_per_datagram() != settings.frames_per_datagram)
         {
             self.cadence = Cadence::new(settings, upstream.wait_tolerance_2ms);
         }
@@ -407,17 +486,17 @@ impl Connection {
 
     /// Returns whether the node's datagram budget has held back entries since the previous call.
     pub fn take_budget_denial(&mut self) -> bool {
-        std::mem::take(&mut self.was_denied_budget)
+        std::mem::take(&mut self.cold.was_denied_budget)
     }
 
     /// Returns whether a datagram with entries that the player lacks goes without the thread's budget. One for each new
-    /// entry does, which admission has counted, so that no admitted player falls further behind.
+    /// entry, or group of frames, does, which admission has counted, so that no admitted player falls further behind.
     fn take_live_datagram(&mut self, role: ReplicaRole, visible_length: u32) -> bool {
         let is_served = !self.is_spectator() && (role == ReplicaRole::Leader || self.wants_relay);
         let is_available = is_served && self.cold.spent_length < visible_length;
         if is_available {
-            self.cold.spent_length =
-                self.cold.spent_length.max(visible_length.saturating_sub(MAX_LIVE_BURST_COUNT)) + 1;
+            self.cold.spent_length = self.cold.spent_length.max(visible_length.saturating_sub(MAX_LIVE_BURST_COUNT))
+                + self.cadence.get_frames_per_datagram();
         }
         is_available
     }
@@ -426,9 +505,12 @@ impl Connection {
     #[inline]
     pub fn send(&mut self, now_us: u64, offer: &mut Offer, host: &mut impl Host) -> Option<u64> {
         let Offer { ref mut status, replica, visible_length, schedule, ref mut cached_receipt } = *offer;
+        if self.paths.has_due_probe() {
+            self.send_probe(now_us, status, host);
+        }
         let log = replica.get_log();
         let overhead_bytes = DOWNSTREAM_OVERHEAD_BYTES + if self.is_spectator() { 0 } else { RECEIPT_OVERHEAD_BYTES };
-        let credit_bytes = self.path.get_credit_bytes().saturating_sub(overhead_bytes);
+        let credit_bytes = self.paths.get_credit_bytes().saturating_sub(overhead_bytes);
         let select_entries = |status: &Downstream| {
             self.window.select(now_us, log, visible_length, status.get_stream_capacity().min(credit_bytes))
         };
@@ -466,7 +548,7 @@ impl Connection {
                 && self.take_live_datagram(status.role, visible_length)
                 || host.take_datagram_budget(class, TrafficContent::Entries, 1))
             {
-                (self.was_denied_budget, self.is_throttled) = (true, true);
+                (self.cold.was_denied_budget, self.is_throttled) = (true, true);
                 self.window.discard_overflow();
                 retry_us = Some(now_us + BUDGET_RETRY_US);
             }
@@ -508,7 +590,7 @@ impl Connection {
         status.upstream_loss_mask = if self.loss_report_count > 0 { self.channel.get_loss_mask() } else { 0 };
         status.is_throttled = std::mem::take(&mut self.is_throttled);
         status.checksum_acknowledgement = self.checksum_acknowledgement.take().map(NonZeroU32::get);
-        status.path_challenge = self.path.get_challenge();
+        status.path_challenge = self.paths.get_challenge();
         let sequence = self.seal(status, host)?;
         if status.timing.is_some() {
             self.next_timing_us = now_us + self.cadence.get_timing_interval_us();
@@ -531,9 +613,11 @@ impl Connection {
         let interval_us = if self.is_spectator() { 2 * SPECTATOR_INTERVAL_US } else { ANSWER_INTERVAL_US };
         (self.last_sent_us, self.next_answer_us) = (now_us, now_us + interval_us);
         if role == ReplicaRole::Leader {
-            self.next_answer_us += self.cadence.get_deferral_us();
+            let grace_us = if self.link_state.tolerates_silence { SILENCE_GRACE_US } else { 0 };
+            self.next_answer_us += self.cadence.get_deferral_us() + grace_us;
             if has_live_span {
-                self.deferral_end_us = now_us + self.cadence.get_downstream_interval_us() + DEFERRAL_MARGIN_US;
+                self.deferral_end_us =
+                    now_us + self.cadence.get_downstream_interval_us() + DEFERRAL_MARGIN_US + grace_us / 2;
             }
         }
         if has_live_span && self.is_spectator() {
@@ -541,14 +625,43 @@ impl Connection {
         }
     }
 
-    /// Queues `message` and returns its sequence number, unless the path lacks the credit.
+    /// Challenges a path that does not get the stream.
+    #[cold]
+    fn send_probe(&mut self, now_us: u64, status: &Downstream, host: &mut impl Host) {
+        let Some((address, challenge)) = self.paths.take_due_probe(now_us) else { return };
+        let Downstream { role, is_seated, epoch, term, refusal, unavailable_s, .. } = *status;
+        let path_challenge = Some(challenge);
+        let probe = Downstream {
+            role,
+            is_seated,
+            epoch,
+            term,
+            refusal,
+            unavailable_s,
+            path_challenge,
+            ..Downstream::default()
+        };
+        self.seal_for_address(address, &probe, host);
+    }
+
+    /// Queues `message` for each path of the stream and returns its sequence number, unless the main path lacks the credit.
     #[inline]
     fn seal(&mut self, message: &Downstream, host: &mut impl Host) -> Option<u32> {
-        let (channel, path, mut sequence) = (&mut self.channel, &mut self.path, 0);
-        let byte_count = host.get_client_datagrams().push_with(path.address, |buffer| {
+        let sequence = self.seal_for_address(self.paths.get_main_address(), message, host)?;
+        self.paths.iter_copy_addresses().for_each(|address| host.get_client_datagrams().repeat_last(address));
+        Some(sequence)
+    }
+
+    #[inline]
+    fn seal_for_address(&mut self, address: SocketAddr, message: &Downstream, host: &mut impl Host) -> Option<u32> {
+        let (channel, paths, mut sequence) = (&mut self.channel, &mut self.paths, 0);
+        let byte_count = host.get_client_datagrams().push_with(address, |buffer| {
             let start = buffer.len();
-            sequence = channel.seal(buffer, |buffer| message.encode(buffer));
-            if !path.take_credit(buffer.len() - start) {
+            sequence = channel.seal(buffer, |buffer| match self.link_state.accepts_compact_form {
+                true => message.encode_shortest_form(buffer),
+                false => message.encode(buffer),
+            });
+            if !paths.take_credit(address, buffer.len() - start) {
                 buffer.truncate(start);
             }
         });
@@ -558,6 +671,6 @@ impl Connection {
     /// Returns whether the client lacks `version` of the list, which fits the credit of a validated address only.
     #[inline]
     pub fn needs_replica_list(&self, version: u8) -> bool {
-        self.link_state.replica_list_version != version && self.path.get_challenge().is_none()
+        self.link_state.replica_list_version != version && self.paths.get_challenge().is_none()
     }
 }

@@ -234,7 +234,7 @@ impl ConnectionTable {
         }
     }
 
-    pub fn get_heard_seats(&self, since_us: u64) -> SeatSet {
+    pub fn get_seats_in_contact(&self, since_us: u64) -> SeatSet {
         let players = self.connections.iter().take(self.player_count);
         let heard = players.filter(|player| player.is_established() && player.get_last_received_us() >= since_us);
         SeatSet(heard.fold(0, |bits, player| bits | player.get_grant().get_seats().0))

@@ -1,12 +1,14 @@
 //! The clients' connections: who is told what, and who gets entries from this replica.
 
+mod congestion;
 mod connection;
 mod connection_table;
 mod gap_repairs;
+mod link_meter;
 mod path;
 mod send_window;
 mod snapshots;
-mod spectators;
+pub(crate) mod spectators;
 mod takeover;
 #[cfg(test)]
 mod tests;
@@ -14,18 +16,20 @@ mod tests;
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    ConnectionId, Downstream, Grant, HandshakeNonce, Hello, History, OpenError, Refusal, ReplicaList, ReplicaRole,
-    SeatSet, SessionId, Upstream,
+    ConnectionId, Downstream, Grant, HandshakeNonce, Hello, LinkSample, OpenError, Refusal, ReplicaList, ReplicaRole,
+    SeatSet, SessionId, Upstream, apply_frame_groups,
 };
 use framelog_replication::{Replica, Role};
 
-use self::connection::{Connection, Offer};
+use self::congestion::{MAX_GROUPED_INPUT_BYTES, QueueState, SharedCongestion};
+use self::connection::{Connection, Offer, OpenedDatagram};
 pub use self::connection_table::CONNECTION_SERIAL_BITS;
 use self::connection_table::ConnectionTable;
 pub(crate) use self::connection_table::refuse_hello;
 pub(crate) use self::snapshots::SnapshotCache;
 use self::takeover::Takeover;
 use crate::Host;
+use crate::colocation::find_remote_player_host;
 use crate::committed::CommittedLog;
 use crate::message::{ClientKind, Sender, SessionKey};
 use crate::presence::{Access, Presence};
@@ -72,6 +76,20 @@ impl DeliveryView<'_> {
         Offer { status, replica, visible_length: 0, schedule: self.schedule, cached_receipt: None }
     }
 
+    /// Lets a leader's `status` ask the players for only the datagrams that it needs and can afford.
+    #[inline]
+    fn request_less_traffic(&self, status: &mut Downstream, group_duration_us: u64, host: &impl Host) {
+        let Some(history) = self.committed.get_history().filter(|_| self.replica.is_leader()) else { return };
+        let frame_count = apply_frame_groups(history.get_settings(), group_duration_us).frames_per_datagram;
+        status.frames_per_datagram =
+            (frame_count > history.get_settings().frames_per_datagram).then_some(frame_count as u8);
+        // A failover takes both other replicas.
+        let is_failover_impossible =
+            || self.replica.get_members().filter(|member| !host.is_suspected(member.id)).count() < 3;
+        status.declines_copies =
+            status.frames_per_datagram.is_some() || (host.has_lasting_suspicion() && is_failover_impossible());
+    }
+
     /// Returns whether the room is far behind `schedule`, which will then move. A client that starts its clock on it
     /// would take the other entries of its backlog for frames of the pause, and sample inputs beyond those.
     /// After a jump of the local clock, any client would sample inputs for the frames of that jump.
@@ -107,12 +125,11 @@ impl DeliveryView<'_> {
     }
 }
 
-/// An authentic message from a client.
-pub(crate) struct Received<'a> {
-    pub sender: Sender,
-    pub upstream: Upstream<'a>,
-    /// The client is due an answer or entries.
-    pub needs_delivery: bool,
+/// An authentic datagram, and the index of its connection.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Opened {
+    index: usize,
+    datagram: OpenedDatagram,
 }
 
 #[derive(Debug, Default)]
@@ -121,6 +138,7 @@ pub(crate) struct Delivery {
     /// Until this time some player wants entries from this replica, or an answer.
     players_active_until_us: Option<u64>,
     takeover: Takeover,
+    congestion: SharedCongestion,
 }
 
 impl Delivery {
@@ -128,8 +146,19 @@ impl Delivery {
         self.connections.get_count()
     }
 
-    pub fn get_heard_seats(&self, since_us: u64) -> SeatSet {
-        self.connections.get_heard_seats(since_us)
+    pub fn get_seats_in_contact(&self, since_us: u64) -> SeatSet {
+        self.connections.get_seats_in_contact(since_us)
+    }
+
+    /// Returns the time that a group of frames should span because of the players' own links, or 0.
+    #[inline]
+    pub fn get_group_duration_us(&self) -> u64 {
+        self.congestion.get_group_duration_us()
+    }
+
+    /// Takes in that the players run on another server's machine, and cross its link to reach this leader.
+    pub fn expect_congestion(&mut self) {
+        self.congestion.expect_congestion();
     }
 
     pub fn has_spectators(&self) -> bool {
@@ -166,30 +195,68 @@ impl Delivery {
         self.connections.accept(now_us, source, hello, id_prefix, claim_count, host)
     }
 
-    /// Opens `datagram`, and takes in what concerns its connection.
+    /// Opens `datagram` in place, and returns its message for [`Self::receive`].
     #[inline]
-    pub fn receive<'a>(
+    pub fn open<'a>(&mut self, id: ConnectionId, datagram: &'a mut [u8]) -> Result<(Opened, &'a [u8]), OpenError> {
+        let index = self.connections.find_index(id).ok_or(OpenError::UnknownKey)?;
+        let (datagram, message) = self.connections.get(index).open(datagram)?;
+        Ok((Opened { index, datagram }, message))
+    }
+
+    /// Takes in what concerns the connection of the message that was opened last. Returns its sender, and whether that is due
+    /// an answer or entries.
+    #[inline(always)]
+    pub fn receive(
         &mut self,
         now_us: u64,
-        (source, id): (SocketAddr, ConnectionId),
-        datagram: &'a mut [u8],
+        (source, Opened { index, datagram }): (SocketAddr, Opened),
+        upstream: &mut Upstream,
         committed: &CommittedLog,
         timers: &mut Timers,
         host: &mut impl Host,
-    ) -> Result<Received<'a>, OpenError> {
-        let index = self.connections.find_index(id).ok_or(OpenError::UnknownKey)?;
+    ) -> (Sender, bool) {
+        let group_duration_us = self.get_group_duration_us().max(host.get_group_duration_us());
         let connection = self.connections.get(index);
-        let settings = committed.get_history().map(History::get_settings);
-        let upstream = connection.receive(now_us, source, datagram, settings, host)?;
-        if connection.is_spectator() {
-            timers.set_earlier(Timer::SpectatorDelivery, now_us + SPECTATOR_ROUND_US);
-        } else {
-            let timeout_us = if upstream.wants_entries { ACTIVITY_TIMEOUT_US } else { 1 };
-            self.players_active_until_us = self.players_active_until_us.max(Some(now_us + timeout_us));
-        }
+        let settings =
+            committed.get_history().map(|history| apply_frame_groups(history.get_settings(), group_duration_us));
+        connection.receive(now_us, source, datagram, upstream, settings.as_ref(), host);
+        let timeout_us = if upstream.wants_entries { ACTIVITY_TIMEOUT_US } else { 1 };
+        let is_spectator = connection.is_spectator();
         let needs_delivery =
             connection.needs_delivery(if upstream.wants_entries { committed.get_deliverable_length() } else { 0 });
-        Ok(Received { sender: connection.get_sender(), upstream, needs_delivery })
+        let sender = connection.get_sender();
+        self.mark_active(now_us, is_spectator, timeout_us, timers);
+        (sender, needs_delivery)
+    }
+
+    /// Takes in a datagram that [`Self::open`] has rejected as a replay. Also returns whether its client is due a datagram.
+    #[cold]
+    pub fn receive_duplicate(
+        &mut self,
+        now_us: u64,
+        (source, id): (SocketAddr, ConnectionId),
+        datagram: &mut [u8],
+        timers: &mut Timers,
+        host: &mut impl Host,
+    ) -> (Result<(), OpenError>, bool) {
+        let Some(index) = self.connections.find_index(id) else { return (Err(OpenError::UnknownKey), false) };
+        let connection = self.connections.get(index);
+        let result = connection.receive_duplicate(now_us, source, datagram, host);
+        let (needs_delivery, is_spectator) = (connection.has_work(0), connection.is_spectator());
+        if needs_delivery {
+            self.mark_active(now_us, is_spectator, 1, timers);
+        }
+        (result, needs_delivery)
+    }
+
+    /// Makes [`Self::deliver`] visit the spectators once, or else the players for `timeout_us`.
+    #[inline]
+    fn mark_active(&mut self, now_us: u64, is_spectator: bool, timeout_us: u64, timers: &mut Timers) {
+        if is_spectator {
+            timers.set_earlier(Timer::SpectatorDelivery, now_us + SPECTATOR_ROUND_US);
+        } else {
+            self.players_active_until_us = self.players_active_until_us.max(Some(now_us + timeout_us));
+        }
     }
 
     /// Makes every player hear from this replica, which has become the leader.
@@ -255,6 +322,12 @@ impl Delivery {
         samples.max().map(|(_, round_trip_us)| round_trip_us)
     }
 
+    /// Iterates over what the players' connections have measured since the previous call.
+    pub fn take_link_samples(&mut self) -> impl Iterator<Item = (SeatSet, LinkSample)> {
+        let connections = self.connections.get_players().iter_mut();
+        connections.filter_map(|connection| Some((connection.get_sender().seats, connection.take_link_sample()?)))
+    }
+
     /// Makes a player's session repeat its handshake.
     pub fn remove_session_connections(&mut self, seats: SeatSet, session_id: SessionId, host: &mut impl Host) {
         let is_of_session = |connection: &Connection| {
@@ -297,8 +370,13 @@ impl Delivery {
     fn deliver_to_players(&mut self, now_us: u64, view: &DeliveryView, host: &mut impl Host) -> Option<u64> {
         let deliverable_length = view.committed.get_deliverable_length();
         let (mut deadline_us, mut offer) = (None, view.build_offer());
+        if self.congestion.is_check_due(now_us) {
+            self.check_congestion(now_us, view, host);
+        }
+        let group_duration_us = self.get_group_duration_us().max(host.get_group_duration_us());
+        view.request_less_traffic(&mut offer.status, group_duration_us, host);
         // A new leader may be one that no player reaches.
-        let mut heard_us =
+        let mut contact_time_us =
             self.takeover.get_start_us(now_us).filter(|_| view.replica.is_leader() && !view.committed.has_ended());
         for connection in self.connections.get_players() {
             self.takeover
@@ -310,7 +388,7 @@ impl Delivery {
                     || self.takeover.serves_clients(now_us, ClientKind::Player)
                     || connection.is_hedging(now_us, deliverable_length));
             if view.replica.is_leader() || connection.wants_relay() {
-                heard_us = heard_us.max(connection.get_request_us(now_us));
+                contact_time_us = contact_time_us.max(connection.get_request_us(now_us));
             }
             let streamed_length = if is_streaming { deliverable_length } else { 0 };
             if !connection.has_work(streamed_length) {
@@ -356,16 +434,34 @@ impl Delivery {
             deadline_us = deadline_us.into_iter().chain(connection.send(now_us, &mut offer, host)).min();
         }
         self.players_active_until_us.take_if(|until_us| now_us >= *until_us);
-        if heard_us.is_some() && !view.replica.is_leader() {
+        if contact_time_us.is_some() && !view.replica.is_leader() {
             self.takeover.check_disk(now_us, ClientKind::Player, view.replica, host);
         }
-        let silence_us = self.takeover.check_silence(now_us, (ClientKind::Player, heard_us), view.replica, host);
+        let contact_time_us = contact_time_us.map(|contact_time_us| contact_time_us + 3 * group_duration_us);
+        let silence_us = self.takeover.check_silence(now_us, (ClientKind::Player, contact_time_us), view.replica, host);
         deadline_us.into_iter().chain(silence_us).min().filter(|_| self.players_active_until_us.is_some())
+    }
+
+    #[cold]
+    fn check_congestion(&mut self, now_us: u64, view: &DeliveryView, host: &impl Host) {
+        let Some(history) = view.committed.get_history() else { return };
+        let players = self.connections.get_players().iter().filter(|player| player.get_request_us(now_us).is_some());
+        let host_id = find_remote_player_host(history, view.replica, host).filter(|_| view.replica.is_leader());
+        let state = match history.get_settings() {
+            settings if settings.seat_count * settings.input_bytes > MAX_GROUPED_INPUT_BYTES => QueueState::Empty,
+            _ if host_id
+                .is_some_and(|id| !host.is_suspected(id) && (host.has_link_queue(id) || host.is_link_lossy(id))) =>
+            {
+                QueueState::Overflowing
+            }
+            _ => SharedCongestion::find_shared_state(players.map(Connection::get_queue_state)),
+        };
+        self.congestion.record_check(now_us, state, host_id.is_none_or(|id| !host.is_suspected(id)));
     }
 
     /// Returns when the spectators are next served, unless none wants entries.
     fn deliver_to_spectators(&mut self, now_us: u64, view: &DeliveryView, host: &mut impl Host) -> Option<u64> {
-        let (mut deadline_us, mut heard_us, mut offer) = (None, None, view.build_offer());
+        let (mut deadline_us, mut contact_time_us, mut offer) = (None, None, view.build_offer());
         for connection in self.connections.get_spectators() {
             let Grant::Spectator { delay_ms } = connection.get_grant() else { continue };
             let get_visible_length = || spectators::get_visible_length(now_us, view.committed, delay_ms);
@@ -377,7 +473,8 @@ impl Delivery {
                     || self.takeover.serves_clients(now_us, ClientKind::Spectator)
                     || connection.is_hedging(now_us, get_visible_length()));
             let visible_length = if is_streaming { get_visible_length() } else { 0 };
-            heard_us = heard_us.max(connection.get_request_us(now_us).filter(|_| !view.replica.is_leader()));
+            contact_time_us =
+                contact_time_us.max(connection.get_request_us(now_us).filter(|_| !view.replica.is_leader()));
             let mut retry_us = None;
             if connection.has_work(visible_length) {
                 view.address_offer(&mut offer, connection, Access::Seated, visible_length);
@@ -385,8 +482,8 @@ impl Delivery {
             }
             deadline_us = [deadline_us, next_round_us, retry_us].into_iter().flatten().min();
         }
-        self.takeover.check_silence(now_us, (ClientKind::Spectator, heard_us), view.replica, host);
-        if heard_us.is_some() {
+        self.takeover.check_silence(now_us, (ClientKind::Spectator, contact_time_us), view.replica, host);
+        if contact_time_us.is_some() {
             self.takeover.check_disk(now_us, ClientKind::Spectator, view.replica, host);
         }
         deadline_us

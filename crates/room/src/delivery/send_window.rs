@@ -1,19 +1,21 @@
 //! Which entries go into a client's next datagram.
 //!
-//! A live datagram repeats the entries of as many earlier datagrams as the link has recently lost in a row. What is
-//! lost all the same, the client reports as a gap. There is no retransmission timeout: every message tells the client
-//! how far the stream has been sent. A backlog is sent within a window of bytes in flight, which shrinks when the round
+//! A live datagram repeats the entries of as many earlier datagrams as the link has recently lost in a row. If loss is
+//! rare it repeats none for a player with slack. What is lost all the same, the client reports as a gap.
+//! There is no retransmission timeout: every message tells the client how far the stream has been sent.
+//! A backlog is sent within a window of bytes in flight, which shrinks when the round
 //! trip shows a queue or half of it is lost, and not for lesser loss. It always admits more entries than the room
-//! confirms in a round trip, so a backlog that grows is due to the link. See `journal/loss-recovery.md`.
+//! confirms in a round trip, so a backlog that grows is due to the link. See `journal/netcode/loss-recovery.md`.
 
 #[cfg(test)]
 mod tests;
 
 use std::ops::Range;
 
-use framelog_protocol::{Cadence, MAX_DATAGRAM_BYTES, RepeatCredit, Upstream};
+use framelog_protocol::{Cadence, LossLevel, MAX_DATAGRAM_BYTES, RepeatCredit, Upstream};
 use framelog_replication::Log;
 
+use super::congestion::QueueState;
 use super::gap_repairs::GapRepairs;
 
 /// Fits the queue of a 64 kbit/s link. An 18 s absence from a four-seat room takes two round trips.
@@ -31,7 +33,8 @@ const LIVE_WINDOW_ENTRY_COUNT: u32 = 128;
 /// Fewer repaired bytes in a round trip are too small a sample to show congestion.
 const MIN_CONGESTION_LOSS_BYTES: u32 = 6 * MAX_DATAGRAM_BYTES as u32;
 
-/// All unacknowledged entries are repeated up to this size if loss is suspected, and up to half of it without slack.
+/// All unacknowledged entries are repeated up to this size if loss is suspected, and up to half of it without slack
+/// unless loss is rare.
 const MAX_FULL_REPEAT_BYTES: usize = 256;
 /// A datagram with more new entries is part of a backlog, and is not repeated.
 const MAX_REPEATED_ENTRY_COUNT: u32 = 16;
@@ -90,7 +93,7 @@ pub(super) struct SendWindow {
     window_bytes: u32,
     /// The number of entries that may be in flight even if they exceed `window_bytes`.
     window_entry_count: u32,
-    /// Loss is suspected if the acknowledgement has not advanced by this time.
+    /// Loss is suspected if the acknowledgement has not advanced by this time, or with rare loss, none has arrived.
     progress_deadline_us: u64,
     round_trip: Option<RoundTrip>,
     /// Present from a restart until a round trip has ended beyond this length. Until then an acknowledgement may answer
@@ -101,7 +104,7 @@ pub(super) struct SendWindow {
     loss_run_length: u8,
     /// Whether the client can wait for a repair without freezing.
     has_slack: bool,
-    wants_duplicates: bool,
+    loss_level: LossLevel,
     has_narrow_downlink: bool,
     credit: RepeatCredit,
     overflow_indices: Range<u32>,
@@ -131,7 +134,7 @@ impl SendWindow {
             recent_entry_counts: [0; _],
             loss_run_length: 0,
             has_slack: false,
-            wants_duplicates: false,
+            loss_level: LossLevel::default(),
             has_narrow_downlink: false,
             credit: RepeatCredit::default(),
             overflow_indices: 0..0,
@@ -158,7 +161,7 @@ impl SendWindow {
     }
 
     /// Takes in the acknowledgement of the client's newest message.
-    #[inline]
+    #[inline(always)]
     pub fn handle_acknowledgement(&mut self, now_us: u64, upstream: &Upstream, cadence: Cadence) {
         let tick_us = cadence.get_upstream_interval_us();
         let length = upstream.acknowledged_length;
@@ -166,12 +169,19 @@ impl SendWindow {
         if reached_length < self.reached_length {
             self.restart();
         }
-        if length > self.acknowledged_length || length >= self.sent_length {
+        // Where loss is rare, an acknowledgement mostly stalls because the room has waited. An outage silences the uplink.
+        if length > self.acknowledged_length || length >= self.sent_length || upstream.loss_level == LossLevel::Rare {
             self.progress_deadline_us = now_us + tick_us + cadence.get_downstream_interval_us();
+        }
+        // A successor's stream starts at the newest entry, which makes a whole backlog one gap. No round trip of new
+        // entries ends during its repair, so the acknowledgements open the window.
+        if reached_length - length > LIVE_WINDOW_ENTRY_COUNT && self.round_trip.is_none() {
+            let entry_count = self.window_entry_count.saturating_add(length.saturating_sub(self.acknowledged_length));
+            self.window_entry_count = entry_count.min(LIVE_WINDOW_ENTRY_COUNT).max(self.window_entry_count);
         }
         (self.acknowledged_length, self.reached_length) = (length, reached_length);
         self.sent_length = self.sent_length.max(reached_length);
-        (self.loss_run_length, self.wants_duplicates) = (upstream.loss_run_length, upstream.wants_duplicates);
+        (self.loss_run_length, self.loss_level) = (upstream.loss_run_length, upstream.loss_level);
         self.has_narrow_downlink = upstream.has_narrow_downlink;
         if let Some(round_trip) = self.round_trip.take_if(|round_trip| reached_length >= round_trip.length) {
             self.finish_round_trip(now_us, round_trip, tick_us);
@@ -193,9 +203,22 @@ impl SendWindow {
         }
     }
 
+    /// `has_upstream_loss` is the other direction's loss.
+    pub fn get_queue_state(&self, cadence: Cadence, has_upstream_loss: bool) -> QueueState {
+        match self.credit.has_standing_queue(cadence.get_upstream_interval_us()) {
+            false => QueueState::Empty,
+            true if has_upstream_loss || self.loss_run_length > 0 => QueueState::Overflowing,
+            true => QueueState::Standing,
+        }
+    }
+
     /// Returns the shortest recent time from sending an entry to its acknowledgement.
     pub fn find_round_trip_us(&self) -> Option<u64> {
         Some(self.credit.get_min_round_trip_us()).filter(|round_trip_us| *round_trip_us < u32::MAX.into())
+    }
+
+    pub fn find_latest_round_trip_us(&self) -> Option<u64> {
+        self.find_round_trip_us().map(|_| self.credit.get_round_trip_us())
     }
 
     fn finish_round_trip(&mut self, now_us: u64, round_trip: RoundTrip, tick_us: u64) {
@@ -324,7 +347,7 @@ impl SendWindow {
         }
         let is_loss_suspected = !self.repairs.is_empty() || now_us >= self.progress_deadline_us;
         let max_bytes = MAX_FULL_REPEAT_BYTES / if is_loss_suspected { 1 } else { 2 };
-        if (is_loss_suspected || !self.has_slack)
+        if (is_loss_suspected || !(self.has_slack || self.loss_level == LossLevel::Rare))
             && self.credit.can_afford(0, self.sent_length - self.acknowledged_length)
             && let Some(span) = select_from(self.acknowledged_length, capacity_bytes.min(max_bytes))
         {
@@ -336,11 +359,16 @@ impl SendWindow {
     /// Returns the first entry that the next live datagram should repeat.
     #[inline]
     fn get_repeat_start(&self) -> u32 {
+        let run_length = self.loss_run_length;
         // Without slack, a run that is longer than any seen so far must be covered too.
-        let extra_count =
-            if self.has_slack { 0 } else { 1 + u8::from(self.loss_run_length > 0 && !self.wants_duplicates) };
-        let run_length = self.loss_run_length.div_ceil(1 + u8::from(self.wants_duplicates));
-        let datagram_count = self.credit.limit_repeat_count(usize::from(run_length + extra_count));
+        let extra_count = u8::from(!self.has_slack);
+        let datagram_count = match self.loss_level {
+            LossLevel::Rare if self.has_slack => return self.sent_length,
+            LossLevel::Rare => run_length,
+            LossLevel::Ordinary => run_length + extra_count * (1 + run_length.min(1)),
+            LossLevel::Severe => run_length.div_ceil(2) + extra_count,
+        };
+        let datagram_count = self.credit.limit_repeat_count(datagram_count.into());
         let entry_count: u32 = self.recent_entry_counts.iter().take(datagram_count).copied().map(u32::from).sum();
         self.sent_length.saturating_sub(entry_count).max(self.reached_length)
     }
@@ -374,7 +402,7 @@ impl SendWindow {
                 };
                 let overflow_bytes = self.schedule_overflow(log, selection);
                 self.credit.charge_bytes(repeat_bytes + overflow_bytes);
-                self.credit.add_allowance(selection.stream.len() - repeat_bytes);
+                self.credit.add_budget(selection.stream.len() - repeat_bytes);
                 self.handle_new_entries(now_us, selection.end, byte_count - repeat_bytes as u32);
             }
         }
@@ -385,11 +413,15 @@ impl SendWindow {
     #[inline]
     fn schedule_overflow(&mut self, log: &Log, live: &Selection) -> usize {
         self.overflow_indices = 0..0;
-        if self.loss_run_length == 0 || !self.credit.is_available() {
+        if self.loss_run_length == 0
+            || (self.loss_level == LossLevel::Rare && self.has_slack)
+            || !self.credit.is_available()
+        {
             return 0;
         }
         let max_bytes = MAX_DATAGRAM_BYTES * if self.has_slack { 1 } else { 3 };
-        let is_duplicated = self.wants_duplicates && self.credit.can_afford(1, 2 * (live.end - live.start) - 1);
+        let is_duplicated =
+            self.loss_level == LossLevel::Severe && self.credit.can_afford(1, 2 * (live.end - live.start) - 1);
         let end = if is_duplicated { live.end } else { live.start };
         let span = (self.get_repeat_start()..end).find_map(|start| {
             Selection::new(log, start..end, max_bytes, SpanKind::Overflow).filter(|span| span.end == end)

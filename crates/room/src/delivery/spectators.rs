@@ -6,7 +6,7 @@
 use crate::ages::Milestone;
 use crate::committed::CommittedLog;
 
-pub(super) fn get_visible_length(now_us: u64, committed: &CommittedLog, delay_ms: u32) -> u32 {
+pub(crate) fn get_visible_length(now_us: u64, committed: &CommittedLog, delay_ms: u32) -> u32 {
     let length = committed.get_deliverable_length();
     let Some(history) = committed.get_history().filter(|_| delay_ms > 0) else { return length };
     let stop_age_us = committed.ages.get_age_us(Milestone::LastFrame, now_us).filter(|_| history.has_all_frames());

@@ -1,5 +1,6 @@
 //! Streams that no client has asked for, because the replica that served it may have failed or left. Waiting for the
-//! request would add a silence timeout and the client's round trip to its stall. See `journal/stalls-in-seeds.md`.
+//! request would add a silence timeout and the client's round trip to its stall. See
+//! `journal/failover/stalls-in-seeds.md`.
 
 use framelog_protocol::MemberId;
 use framelog_replication::Replica;
@@ -75,17 +76,17 @@ impl Takeover {
         }
     }
 
-    /// Sends a request if none of the served clients of `kind` has been heard since `heard_us` for too long, because this
+    /// Sends a request if none of the served clients of `kind` has been heard since `contact_time_us` for too long, because this
     /// server may be cut off from them. Otherwise returns when that is due.
     #[inline]
     pub fn check_silence(
         &mut self,
         now_us: u64,
-        (kind, heard_us): (ClientKind, Option<u64>),
+        (kind, contact_time_us): (ClientKind, Option<u64>),
         replica: &Replica,
         host: &mut impl Host,
     ) -> Option<u64> {
-        let deadline_us = heard_us? + CLIENT_SILENCE_TIMEOUTS_US[kind as usize];
+        let deadline_us = contact_time_us? + CLIENT_SILENCE_TIMEOUTS_US[kind as usize];
         if now_us < deadline_us {
             return Some(deadline_us);
         }

@@ -35,7 +35,9 @@ impl Fixture {
         let mut channel = hello.open_reply(host.client_datagrams.get_mut(0).unwrap().1).unwrap().1.unwrap();
         channel.seal(&mut datagram, |buffer| Upstream { wants_entries: true, ..Upstream::default() }.encode(buffer));
         let path = (get_client_address(), channel.get_connection_id());
-        delivery.receive(SECOND_US, path, &mut datagram, &committed, &mut timers, &mut host).unwrap();
+        let (opened, message) = delivery.open(path.1, &mut datagram).unwrap();
+        let upstream = &mut Upstream::decode(message).unwrap();
+        delivery.receive(SECOND_US, (path.0, opened), upstream, &committed, &mut timers, &mut host);
         Self { delivery, committed, timers, replica, host, channel }
     }
 

@@ -1,7 +1,7 @@
 //! The frames that were confirmed late, as after a pause.
 //!
 //! The frames after such a one follow faster than the tick rate, so a delay that counts frames would release them early.
-//! The leader logs their [`FrameTiming`], so all replicas agree on them. See `journal/frame-times-in-the-log.md`.
+//! The leader logs their [`FrameTiming`], so all replicas agree on them. See `journal/seats/frame-times-in-the-log.md`.
 
 use std::collections::VecDeque;
 

@@ -24,7 +24,7 @@ pub(crate) enum SessionRole {
     /// The session's claim waits for a comparison with `holder_id`.
     Claimant { holder_id: SessionId },
     /// The answer to a report of `claimant_id`. `is_claimant_older` is `None` until a challenge has compared the two.
-    Holder { claimant_id: SessionId, is_heard: bool, is_claimant_older: Option<bool> },
+    Holder { claimant_id: SessionId, is_in_contact: bool, is_claimant_older: Option<bool> },
 }
 
 impl SessionReport {
@@ -39,10 +39,10 @@ impl SessionReport {
                 writer.write_u8(1);
                 writer.write_u64(holder_id.0);
             }
-            SessionRole::Holder { claimant_id, is_heard, is_claimant_older } => {
+            SessionRole::Holder { claimant_id, is_in_contact, is_claimant_older } => {
                 writer.write_u8(2);
                 writer.write_u64(claimant_id.0);
-                writer.write_bool(is_heard);
+                writer.write_bool(is_in_contact);
                 is_claimant_older.into_iter().for_each(|is_older| writer.write_bool(is_older));
             }
         }
@@ -61,7 +61,7 @@ impl SessionReport {
                 1 => SessionRole::Claimant { holder_id: SessionId(reader.read_u64()?) },
                 2 => SessionRole::Holder {
                     claimant_id: SessionId(reader.read_u64()?),
-                    is_heard: reader.read_bool()?,
+                    is_in_contact: reader.read_bool()?,
                     is_claimant_older: reader.read_if(!reader.is_empty(), Reader::read_bool)?,
                 },
                 _ => return Err(DecodeError::Invalid("session role")),

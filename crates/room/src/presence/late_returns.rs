@@ -1,9 +1,9 @@
 //! A seat is kept beyond its window while a slow browser's handshakes may be under way. A return that has needed less
-//! time for its own must not gain from that. See `journal/dating-contacts.md`.
+//! time for its own must not gain from that. See `journal/seats/dating-contacts.md`.
 
 use framelog_protocol::{GatewayHeader, Hello, SeatSet};
 
-use super::handshake_allowances::calculate_extension_us;
+use super::handshake_margins::calculate_extension_us;
 use super::{Arrival, Presence, is_absent};
 use crate::committed::CommittedLog;
 use crate::sequencer::Schedule;
@@ -18,7 +18,7 @@ impl Presence {
         seats: SeatSet,
         committed: &CommittedLog,
     ) -> bool {
-        let seat_extension_us = self.cold.handshake_allowances.get_extension_us(seats);
+        let seat_extension_us = self.cold.handshake_margins.get_extension_us(seats);
         let history = committed.get_history().filter(|_| seat_extension_us > 0);
         let Some((history, player)) = history.zip(self.find_player(seats)) else { return false };
         let time_us = arrival.now_us.saturating_sub(arrival.queue_delay_us);

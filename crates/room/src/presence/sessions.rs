@@ -5,7 +5,7 @@
 //! make a session count as the older one. If a session keeps answering too late for that proof, its hellos date it.
 //!
 //! A lower bound of an age and the result of a comparison hold on any replica, so replicas report them to each other.
-//! See `journal/record-older-session-supersedes-newer.md`.
+//! See `journal/seats/record-older-session-supersedes-newer.md`.
 
 #[cfg(test)]
 mod tests;
@@ -47,8 +47,8 @@ pub(crate) enum ClaimVerdict {
 #[derive(Debug)]
 struct ClaimWait {
     start_us: u64,
-    claimant_heard_us: u64,
-    holder_heard_us: u64,
+    claimant_contact_time_us: u64,
+    holder_contact_time_us: u64,
     next_query_us: u64,
 }
 
@@ -57,7 +57,7 @@ struct Challenge {
     nonce: HandshakeNonce,
     sent_us: i64,
     /// The `start_us` of each other session at that time.
-    rival_starts_us: Vec<(SessionId, i64)>,
+    competing_starts_us: Vec<(SessionId, i64)>,
     precedes_stall: bool,
 }
 
@@ -117,7 +117,10 @@ impl Sessions {
         self.records.retain(|record| record.key != key);
         for record in self.records.iter_mut().filter(|record| record.key.seats == key.seats) {
             record.rivals.remove(&key.id);
-            record.challenge.iter_mut().for_each(|challenge| challenge.rival_starts_us.retain(|(id, _)| *id != key.id));
+            record
+                .challenge
+                .iter_mut()
+                .for_each(|challenge| challenge.competing_starts_us.retain(|(id, _)| *id != key.id));
         }
     }
 
@@ -157,9 +160,11 @@ impl Sessions {
         let (id, is_stale) = (record.key.id, record.is_start_stale);
         // A comparison that proved nothing may do so now.
         for other in &mut self.records {
-            other.rivals.retain(|rival_id, is_older| *is_older || *rival_id != id);
+            other.rivals.retain(|competitor_id, is_older| *is_older || *competitor_id != id);
             if let Some(challenge) = other.challenge.as_mut().filter(|_| is_stale || is_reported) {
-                challenge.rival_starts_us.retain(|(rival_id, _)| challenge.precedes_stall || *rival_id != id);
+                challenge
+                    .competing_starts_us
+                    .retain(|(competitor_id, _)| challenge.precedes_stall || *competitor_id != id);
             }
         }
     }
@@ -171,12 +176,12 @@ impl Sessions {
         let (now_us, age_us) = (now_us as i64, i64::from(hello.session_age_ms) * 1000);
         let index = self.find_or_insert_index(key);
         let rivals = self.iter_records(key).filter(|record| welcome_nonce.is_some() && record.key != key);
-        let rival_starts_us = Vec::from_iter(rivals.map(|record| (record.key.id, record.start_us)));
+        let competing_starts_us = Vec::from_iter(rivals.map(|record| (record.key.id, record.start_us)));
         self.limit_start(index, now_us - age_us, false);
         let record = &mut self.records[index];
-        if let Some(nonce) = welcome_nonce.filter(|_| !rival_starts_us.is_empty()) {
+        if let Some(nonce) = welcome_nonce.filter(|_| !competing_starts_us.is_empty()) {
             record.challenge =
-                Some(Box::new(Challenge { nonce, sent_us: now_us, rival_starts_us, precedes_stall: false }));
+                Some(Box::new(Challenge { nonce, sent_us: now_us, competing_starts_us, precedes_stall: false }));
         } else if let Some(challenge) = record.challenge.take_if(|challenge| challenge.nonce == hello.client_nonce) {
             record.is_start_stale &= challenge.precedes_stall;
             record.may_be_replayed = false;
@@ -186,12 +191,12 @@ impl Sessions {
             if is_last_attempt {
                 record.forced_challenge_count = 0;
             }
-            for (rival_id, rival_start_us) in challenge.rival_starts_us {
-                let seems_older = rival_start_us < record.start_us - MAX_CLOCK_ERROR_US;
-                let is_older = rival_start_us < earliest_start_us || (seems_older && is_last_attempt);
+            for (competitor_id, competing_start_us) in challenge.competing_starts_us {
+                let seems_older = competing_start_us < record.start_us - MAX_CLOCK_ERROR_US;
+                let is_older = competing_start_us < earliest_start_us || (seems_older && is_last_attempt);
                 // A late answer, as after a lost welcome, leaves open what a prompt one would prove.
                 if is_older || !seems_older {
-                    *record.rivals.entry(rival_id).or_default() |= is_older;
+                    *record.rivals.entry(competitor_id).or_default() |= is_older;
                 }
             }
         }
@@ -213,14 +218,14 @@ impl Sessions {
     pub fn record_report(&mut self, now_us: u64, report: SessionReport) {
         let index = self.find_or_insert_index(report.key);
         self.limit_start(index, now_us as i64 - i64::from(report.age_ms) * 1000, true);
-        if let SessionRole::Holder { claimant_id, is_heard, is_claimant_older } = report.role
+        if let SessionRole::Holder { claimant_id, is_in_contact, is_claimant_older } = report.role
             && let Some(claimant_index) = self.find_index(SessionKey { id: claimant_id, ..report.key })
         {
             if let Some(is_older) = is_claimant_older {
                 *self.records[index].rivals.entry(claimant_id).or_default() |= is_older;
             }
-            if let Some(wait) = self.records[claimant_index].claim_wait.as_mut().filter(|_| is_heard) {
-                wait.holder_heard_us = now_us;
+            if let Some(wait) = self.records[claimant_index].claim_wait.as_mut().filter(|_| is_in_contact) {
+                wait.holder_contact_time_us = now_us;
             }
         }
     }
@@ -235,9 +240,9 @@ impl Sessions {
         Some(SessionReport { key, age_ms, role })
     }
 
-    /// Returns whether `rival_id` is proven older than the session `key`, if a challenge has compared them.
-    pub fn get_comparison(&self, key: SessionKey, rival_id: SessionId) -> Option<bool> {
-        self.records[self.find_index(key)?].rivals.get(&rival_id).copied()
+    /// Returns whether `competitor_id` is proven older than the session `key`, if a challenge has compared them.
+    pub fn get_comparison(&self, key: SessionKey, competitor_id: SessionId) -> Option<bool> {
+        self.records[self.find_index(key)?].rivals.get(&competitor_id).copied()
     }
 
     /// Returns whether the session `key` may be made to repeat its handshake now, and counts that if so.
@@ -277,13 +282,13 @@ impl Sessions {
     }
 
     /// Judges the claim of `sender` against the holder in `history`. A session that may be older waits for the holder's age.
-    /// Without `is_holder_heard`, it waits for another replica's decision.
-    pub fn judge_claim(
+    /// Without `has_holder_contact`, it waits for another replica's decision.
+    pub fn validate_claim(
         &mut self,
         now_us: u64,
         history: &History,
         sender: Sender,
-        is_holder_heard: Option<bool>,
+        has_holder_contact: Option<bool>,
     ) -> ClaimVerdict {
         let holder_id = history.get_group_state(sender.seats).and_then(|state| state.session_id);
         let index = self.find_index(sender.get_session_key());
@@ -306,11 +311,11 @@ impl Sessions {
             Some((holder, None)) if claimant.start_us < holder.start_us => query,
             Some(_) => return ClaimVerdict::Accept,
         };
-        match is_holder_heard {
-            Some(is_heard) => self.records[index].advance_claim_wait(
+        match has_holder_contact {
+            Some(is_in_contact) => self.records[index].advance_claim_wait(
                 now_us,
                 MAX_CLAIM_DELAY_US,
-                is_heard || is_holder_connecting,
+                is_in_contact || is_holder_connecting,
                 verdict,
             ),
             None => ClaimVerdict::Withhold,
@@ -328,23 +333,23 @@ impl SessionRecord {
         &mut self,
         now_us: u64,
         timeout_us: u64,
-        is_holder_heard: bool,
+        has_holder_contact: bool,
         verdict: ClaimVerdict,
     ) -> ClaimVerdict {
-        self.claim_wait.take_if(|wait| now_us >= wait.claimant_heard_us + HOLDER_TIMEOUT_US);
+        self.claim_wait.take_if(|wait| now_us >= wait.claimant_contact_time_us + HOLDER_TIMEOUT_US);
         let wait = self.claim_wait.get_or_insert_with(|| {
             Box::new(ClaimWait {
                 start_us: now_us,
-                claimant_heard_us: now_us,
-                holder_heard_us: now_us,
+                claimant_contact_time_us: now_us,
+                holder_contact_time_us: now_us,
                 next_query_us: 0,
             })
         });
-        wait.claimant_heard_us = now_us;
-        if is_holder_heard {
-            wait.holder_heard_us = now_us;
+        wait.claimant_contact_time_us = now_us;
+        if has_holder_contact {
+            wait.holder_contact_time_us = now_us;
         }
-        if now_us >= (wait.holder_heard_us + HOLDER_TIMEOUT_US).min(wait.start_us + timeout_us) {
+        if now_us >= (wait.holder_contact_time_us + HOLDER_TIMEOUT_US).min(wait.start_us + timeout_us) {
             ClaimVerdict::Accept
         } else if now_us < wait.next_query_us {
             ClaimVerdict::Withhold

@@ -68,7 +68,7 @@ fn pause_does_not_shorten_the_logged_window_and_any_backlog_postpones_it() {
 fn queued_datagram_counts_from_the_start_of_the_stall() {
     let mut fixture = Fixture::new();
     fixture.handle_contact(FRAME_US, 2 * SECOND_US);
-    assert_eq!(fixture.get_remainder_us(FRAME_US, 0), 18 * SECOND_US + QUEUE_ALLOWANCE_US);
+    assert_eq!(fixture.get_remainder_us(FRAME_US, 0), 18 * SECOND_US + QUEUE_MARGIN_US);
 }
 
 #[test]

@@ -14,13 +14,13 @@ impl Room {
     #[cold]
     pub(super) fn admit_claim(&mut self, now_us: u64, message: PlayerMessage, host: &mut impl Host) -> bool {
         let PlayerMessage { sender, upstream, relay_id } = message;
-        let is_holder_heard =
-            (self.role.is_leader() || upstream.wants_relay).then(|| self.is_holder_heard(now_us, sender.seats));
+        let has_holder_contact =
+            (self.role.is_leader() || upstream.wants_relay).then(|| self.has_holder_contact(now_us, sender.seats));
         let Some(history) = self.role.get_tail().or(self.committed.get_history()) else { return true };
         let is_older = self.presence.precedes_holder(history, sender);
         let holder_id = history.get_group_state(sender.seats).and_then(|state| state.session_id);
         let claimant = sender.get_session_key();
-        match self.presence.judge_claim(now_us, history, sender, is_holder_heard) {
+        match self.presence.validate_claim(now_us, history, sender, has_holder_contact) {
             ClaimVerdict::Accept => {
                 if upstream.wants_entries {
                     self.append_older_claims(now_us, sender, host);
@@ -88,10 +88,10 @@ impl Room {
         peer: &Member,
         host: &mut impl Host,
     ) {
-        let (is_heard, sessions) = (self.is_holder_heard(now_us, holder.seats), self.presence.get_sessions());
+        let (is_in_contact, sessions) = (self.has_holder_contact(now_us, holder.seats), self.presence.get_sessions());
         let role = SessionRole::Holder {
             claimant_id,
-            is_heard,
+            is_in_contact,
             is_claimant_older: sessions.get_comparison(holder, claimant_id),
         };
         if let Some(report) = sessions.build_report(now_us, holder, role) {
@@ -99,7 +99,7 @@ impl Room {
         }
     }
 
-    fn is_holder_heard(&self, now_us: u64, seats: SeatSet) -> bool {
+    fn has_holder_contact(&self, now_us: u64, seats: SeatSet) -> bool {
         self.inputs.iter_present(now_us).any(|present_seats| present_seats == seats)
     }
 

@@ -1,4 +1,4 @@
-//! The backend's commands, kicks and backfills, and the hellos that a room refuses outright.
+//! The backend's controls, and the hellos that a room refuses outright.
 
 use std::net::SocketAddr;
 
@@ -8,11 +8,20 @@ use super::Room;
 use crate::Host;
 use crate::delivery::refuse_hello;
 use crate::role::Role;
+use crate::timers::Timer;
+
+/// An older session of a spectator already watches through another replica.
+const MAX_NEWCOMER_AGE_MS: u32 = 2000;
 
 impl Room {
     /// Advances `control` if this replica leads. Returns the frame of [`ControlStep::Done`] or an error once that is
     /// committed, and `None` until then. Run all stages afterwards.
-    pub fn handle_control(&mut self, control: &Control, host: &mut impl Host) -> Result<Option<u32>, ControlError> {
+    pub fn handle_control(
+        &mut self,
+        now_us: u64,
+        control: &Control,
+        host: &mut impl Host,
+    ) -> Result<Option<u32>, ControlError> {
         let Some(history) = self.committed.get_history() else { return Ok(None) };
         match control.find_next_step(history) {
             Ok(ControlStep::Done { frame }) => return Ok(Some(frame)),
@@ -22,8 +31,13 @@ impl Room {
             }
             _ => {}
         }
-        let Role::Leader(leader) = &mut self.role else { return Ok(None) };
-        match leader.sequencer.append_control(&mut self.replica, control, host) {
+        let old_schedule = self.schedule;
+        let (Role::Leader(leader), mut context) = self.split_role(now_us) else { return Ok(None) };
+        let result = leader.sequencer.append_control(&mut context, control, host);
+        if self.schedule != old_schedule {
+            self.timers.set_earlier(Timer::Progress, now_us);
+        }
+        match result {
             Err(ControlError::RateLimited) => Err(ControlError::RateLimited),
             // Any other error is due to an uncommitted entry.
             _ => Ok(None),
@@ -37,6 +51,14 @@ impl Room {
         let refusal = match history.get_refusal(seats, hello.grant.get_generation(), hello.session_id) {
             _ if !history.get_settings().features.is_subset(hello.features) => Refusal::UnsupportedFeature,
             Some(Refusal::Replaced) => Refusal::Replaced,
+            // The leader leaves spectators to the followers, and any replica's refusal ends a session.
+            _ if seats.is_empty()
+                && hello.session_age_ms < MAX_NEWCOMER_AGE_MS
+                && !self.replica.is_leader()
+                && host.refuses_spectators() =>
+            {
+                Refusal::TooManySessions
+            }
             _ => return true,
         };
         if !hello.is_contact_only {
@@ -58,8 +80,8 @@ mod tests {
         let (replica, mut host) = create_leader();
         let mut room = Room::new(0, replica);
         room.update_replica(0, &mut host, |replica, host| acknowledge_log(replica, 0, host));
-        room.end(&mut host);
+        room.end(framelog_protocol::EndReason::Requested, &mut host);
         assert!(room.get_history().is_some() && room.role.get_tail().is_some_and(History::has_ended));
-        assert_eq!(room.handle_control(&Control::Kick { seat: 0, generation: 0 }, &mut host), Ok(None));
+        assert_eq!(room.handle_control(0, &Control::Kick { seat: 0, generation: 0 }, &mut host), Ok(None));
     }
 }

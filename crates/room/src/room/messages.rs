@@ -7,7 +7,7 @@ use framelog_protocol::{ConnectionId, DecodeError, Hello, Member, Transfer};
 use super::Room;
 use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone};
 use crate::local_state::LocalRoomState;
-use crate::message::{ContactReport, RoomMessage, Sender, SessionRole};
+use crate::message::{ContactReport, RoomMessage, RoomMessageKind, Sender, SessionRole};
 use crate::presence::{Access, forward_report, is_recent_contact};
 use crate::role::Role;
 use crate::timers::Timer;
@@ -76,8 +76,8 @@ impl Room {
                 reports.store_new_reports(&mut self.replica, host, |_, _, _| {})
             }
             (RoomMessage::Differences(_) | RoomMessage::OpenReports(_), _) => {}
-            (RoomMessage::HandshakeAllowance { seats, allowance_ms }, _) => {
-                self.presence.handle_handshake_allowance(seats, allowance_ms)
+            (RoomMessage::HandshakeMargin { seats, margin_ms }, _) => {
+                self.presence.handle_handshake_margin(seats, margin_ms)
             }
             (RoomMessage::Contact(report), _) => self.handle_contact_report(now_us, report, peer, host),
             (RoomMessage::Session(report), _) => self.handle_session_report(now_us, report, peer, host),
@@ -128,6 +128,13 @@ impl Room {
     /// Returns the age in a room message from [`Self::send_record_age`], which may precede the room's replica.
     pub fn decode_record_age(bytes: &[u8]) -> Option<u32> {
         if let Ok(Some(RoomMessage::RecordAge { age_s })) = RoomMessage::decode(bytes) { Some(age_s) } else { None }
+    }
+
+    /// Returns whether the room has only stored the message in `bytes`, and serves no client, so that no stage needs to follow.
+    pub fn is_passive_message(&self, now_us: u64, bytes: &[u8]) -> bool {
+        let kinds = [RoomMessageKind::Progress, RoomMessageKind::OpenReports];
+        kinds.into_iter().any(|kind| bytes.first() == Some(&(kind as u8)))
+            && !self.delivery.is_due(now_us, &self.timers)
     }
 
     /// Keeps another replica's report across a restart.

@@ -5,7 +5,8 @@ use std::net::SocketAddr;
 use framelog_protocol::{ConnectionId, Hello, Member, MemberId, OpenError, Receipt, SeatSet, Upstream};
 
 use super::Room;
-use crate::delivery::Received;
+use crate::colocation::has_local_players;
+use crate::delivery::Opened;
 use crate::message::Sender;
 use crate::presence::{Access, Arrival};
 use crate::role::Role;
@@ -40,10 +41,58 @@ impl Room {
         {
             return Ok(());
         }
-        let received =
-            self.delivery.receive(now_us, (source, connection_id), datagram, &self.committed, &mut self.timers, host);
-        // A borrow spares the copy of the message.
-        let &Received { sender, ref upstream, needs_delivery } = received.as_ref().map_err(|error| *error)?;
+        let (opened, message) = match self.delivery.open(connection_id, datagram) {
+            Err(OpenError::Replayed) => return self.handle_duplicate(now_us, (source, connection_id), datagram, host),
+            result => result?,
+        };
+        let origin = (source, connection_id, opened);
+        // This arm gets its own copy of the path, in which most fields of the message are constants.
+        match Upstream::decode_steady_form(message) {
+            Some(upstream) => self.handle_opened_message(now_us, origin, upstream?, host),
+            None => self.handle_full_message(now_us, origin, message, host),
+        }
+    }
+
+    #[cold]
+    fn handle_duplicate(
+        &mut self,
+        now_us: u64,
+        origin: (SocketAddr, ConnectionId),
+        datagram: &mut [u8],
+        host: &mut impl Host,
+    ) -> Result<(), OpenError> {
+        let (result, needs_delivery) =
+            self.delivery.receive_duplicate(now_us, origin, datagram, &mut self.timers, host);
+        if needs_delivery {
+            self.due_stages.insert(Stage::Deliver);
+        }
+        result
+    }
+
+    #[inline(never)]
+    fn handle_full_message(
+        &mut self,
+        now_us: u64,
+        origin: (SocketAddr, ConnectionId, Opened),
+        message: &[u8],
+        host: &mut impl Host,
+    ) -> Result<(), OpenError> {
+        self.handle_opened_message(now_us, origin, Upstream::decode(message)?, host)
+    }
+
+    /// Whatever a steady message passes through from here on is inlined, and a rare call gets a copy, as in `&{ *upstream }`. The
+    /// message then stays in registers.
+    #[inline(always)]
+    fn handle_opened_message(
+        &mut self,
+        now_us: u64,
+        (source, connection_id, opened): (SocketAddr, ConnectionId, Opened),
+        mut upstream: Upstream,
+        host: &mut impl Host,
+    ) -> Result<(), OpenError> {
+        let (sender, needs_delivery) =
+            self.delivery.receive(now_us, (source, opened), &mut upstream, &self.committed, &mut self.timers, host);
+        let upstream = &upstream;
         if upstream.is_transfer {
             self.handle_transfer(now_us, (connection_id, sender), upstream.actions, host);
             return Ok(());
@@ -66,8 +115,25 @@ impl Room {
             self.delivery.remove_connection(connection_id);
             return Err(OpenError::UnknownKey);
         }
+        if upstream.wants_entries && matches!(self.role, Role::Follower(_)) {
+            self.handle_hedge(now_us, host);
+        }
         self.schedule_contact_report(now_us);
         Ok(())
+    }
+
+    /// Starts a failover from a suspected leader with colocated players, once they keep asking this follower for frames.
+    /// One that pauses often would lose its rooms again and again, and their players would fill its machine's link.
+    #[cold]
+    fn handle_hedge(&mut self, now_us: u64, host: &mut impl Host) {
+        if let Some(leader_id) = self.replica.get_leader().map(|leader| leader.id)
+            && host.has_colocated_players(leader_id)
+            && self.cold.hedges.add_hedge(now_us, host.get_last_contact_time_us(leader_id))
+            && host.is_suspected(leader_id)
+            && !host.is_pausing_often(leader_id)
+        {
+            self.update_replica(now_us, host, |replica, host| replica.leave_suspected_leader(now_us, host));
+        }
     }
 
     /// Returns whether the current datagram of `seats` is to be discarded. It is not refused, because a slower connection
@@ -94,9 +160,12 @@ impl Room {
             return self.buffer_inputs(now_us, sender, upstream);
         }
         self.handle_player_message(now_us, PlayerMessage { sender, upstream, relay_id: Some(relay.id) }, host);
+        // A draining relay would hand the room back.
+        let is_staying = |relay_id| !host.is_draining(relay_id);
         if let Role::Leader(leader) = &mut self.role
+            && !has_local_players(self.committed.get_history(), host)
             && let Some(target_id) =
-                leader.relayed_players.take_majority_relay(now_us, self.inputs.iter_present(now_us))
+                leader.relayed_players.take_majority_relay(now_us, self.inputs.iter_present(now_us), is_staying)
         {
             tracing::debug!(?target_id, "transferring leadership to the replica that most players reach");
             _ = self.replica.transfer_leadership(now_us, Some(target_id), host);
@@ -121,7 +190,7 @@ impl Room {
     }
 
     /// Dispatches `message` by the class of its sender, and returns that class.
-    #[inline]
+    #[inline(always)]
     fn handle_player_message(&mut self, now_us: u64, message: PlayerMessage, host: &mut impl Host) -> SenderClass {
         let class = message.sender.classify(self.committed.get_history(), self.role.get_tail());
         match class {
@@ -131,8 +200,12 @@ impl Room {
                 self.accept_seated_message(now_us, message);
             }
             SenderClass::StaleClaimant => {}
-            SenderClass::Claimant if !self.admit_claim(now_us, message, host) => {}
-            SenderClass::Claimant | SenderClass::Unseated => self.handle_unseated_message(now_us, message, host),
+            SenderClass::Claimant | SenderClass::Unseated => {
+                let message = PlayerMessage { upstream: &{ *message.upstream }, ..message };
+                if class == SenderClass::Unseated || self.admit_claim(now_us, message, host) {
+                    self.handle_unseated_message(now_us, message, host);
+                }
+            }
         }
         class
     }
@@ -172,7 +245,7 @@ impl Room {
         if !self.replica.can_propose()
             && let Some(history) = self.committed.get_history()
         {
-            self.relay.forward_message(arrival, sender, upstream, history, &self.replica, host);
+            self.relay.forward_message(arrival, sender, &{ *upstream }, history, &self.replica, host);
         }
     }
 
@@ -183,7 +256,7 @@ impl Room {
         }
         match &mut self.role {
             Role::Leader(leader) => leader.relayed_players.handle_message(now_us, sender.seats, upstream, relay_id),
-            Role::Follower(_) | Role::Ended(_) => self.buffer_inputs(now_us, sender, upstream),
+            Role::Follower(_) | Role::Ended(_) => self.buffer_inputs(now_us, sender, &{ *upstream }),
         }
     }
 

@@ -4,7 +4,9 @@ use framelog_protocol::{DecodeError, Entry, History, MemberId, SeatSet};
 use framelog_replication::Replica;
 
 use super::Room;
+use crate::Host;
 use crate::ages::Milestone;
+use crate::colocation::find_remote_player_host;
 use crate::role::Role;
 use crate::timers::Timer;
 
@@ -58,8 +60,13 @@ impl Room {
     }
 
     /// Returns the seats whose players this replica has heard on a connection since `since_us`.
-    pub fn get_heard_seats(&self, since_us: u64) -> SeatSet {
-        self.delivery.get_heard_seats(since_us)
+    pub fn get_seats_in_contact(&self, since_us: u64) -> SeatSet {
+        self.delivery.get_seats_in_contact(since_us)
+    }
+
+    /// Returns whether the players run on the machine of another replica, and so all depend on its link.
+    pub fn has_remote_colocated_players(&self, host: &impl Host) -> bool {
+        self.get_history().is_some_and(|history| find_remote_player_host(history, &self.replica, host).is_some())
     }
 
     /// Returns whether this leader is so new that players may still reach it only through its predecessor.
@@ -81,6 +88,11 @@ impl Room {
     pub fn iter_relay_ids(&self, now_us: u64) -> impl Iterator<Item = MemberId> {
         let leader = if let Role::Leader(leader) = &self.role { Some(leader) } else { None };
         self.inputs.iter_present(now_us).filter_map(move |seats| leader?.relayed_players.find_relay(seats))
+    }
+
+    /// Returns whether this replica leads, and `relay_id` has begun to relay a player after `since_us`.
+    pub fn has_new_relayed_player(&self, relay_id: MemberId, since_us: u64) -> bool {
+        matches!(&self.role, Role::Leader(leader) if leader.relayed_players.has_new_player(relay_id, since_us))
     }
 
     /// Returns whether players recently needed this replica as a relay to `member_id`, which would hand leadership back.

@@ -6,6 +6,7 @@ use framelog_replication::EntryRun;
 use super::Room;
 use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone};
 use crate::checksum_handover::discard_old_reports;
+use crate::colocation::find_remote_player_host;
 use crate::committed::LogChanges;
 use crate::progress::{assume_schedule, send_progress_report};
 use crate::receipts::forward_missing_prefix;
@@ -13,6 +14,10 @@ use crate::role::{Ended, Leader, Role};
 use crate::sequencer::Sequencer;
 use crate::timers::Timer;
 use crate::{Host, StageSet};
+
+/// The players of a leader that has not read its socket for this long have sent their inputs to the successor too.
+/// Relaying the backlog would cost the successor more than all its other work. See journal/failover/double-pauses.md.
+const MAX_HANDOVER_BACKLOG_US: u64 = 35_000;
 
 impl Room {
     /// Takes in that a member has become suspected or live. Run all stages afterwards.
@@ -29,9 +34,9 @@ impl Room {
     }
 
     /// Starts to end the match, if this replica leads. Run all stages afterwards.
-    pub fn end(&mut self, host: &mut impl Host) {
+    pub fn end(&mut self, reason: EndReason, host: &mut impl Host) {
         if let Role::Leader(leader) = &mut self.role {
-            leader.sequencer.stop(&mut self.replica, EndReason::Requested, host);
+            leader.sequencer.stop(&mut self.replica, reason, host);
         }
     }
 
@@ -112,6 +117,10 @@ impl Room {
             self.delivery.take_over_clients(now_us, &mut self.timers);
             if self.replica.is_leader() {
                 self.delivery.notify_players(now_us);
+                let history = self.committed.get_history();
+                if history.and_then(|history| find_remote_player_host(history, &self.replica, host)).is_some() {
+                    self.delivery.expect_congestion();
+                }
             }
             if previous.is_some_and(|previous| previous.is_following()) {
                 // While there was another leader, that one recorded who was heard.
@@ -120,7 +129,7 @@ impl Room {
             }
         }
         if has_new_leadership || self.committed.has_ended() != matches!(self.role, Role::Ended(_)) {
-            if self.role.is_leader() {
+            if self.role.is_leader() && host.get_client_queue_delay_us() < MAX_HANDOVER_BACKLOG_US {
                 self.relay.start_handover(now_us, None);
             }
             self.role = self.create_role(now_us);
@@ -131,7 +140,8 @@ impl Room {
                 self.timers.set(Timer::ContactReport, Some(now_us));
             }
         }
-        if changes.has_closure {
+        // A rebuilt registry tells a lost room from a failed creation by the commit of entry 0.
+        if changes.has_closure || changes.has_creation && self.committed.get_frame_count() == 0 {
             // No further entry may come that would take this commit to the followers and to the WAL.
             self.replica.announce_commit_length();
             self.replica.write_commit_length(host);
@@ -147,7 +157,7 @@ impl Room {
         }
         self.presence.update_peer_contact(now_us, &self.replica, host);
         if changes.has_new_absence && self.role.is_leader() {
-            self.report_handshake_allowances(host);
+            self.report_handshake_margins(host);
         }
         self.presence.handle_log_changes(now_us, changes, &self.committed, &self.replica, &mut self.timers);
     }
@@ -165,6 +175,7 @@ impl Room {
         let mut sequencer = Sequencer::new(&mut self.split_role(now_us).1, tail, age_us);
         sequencer.inherit_agreed_frame_count(self.cold.agreed_frames.get_frame_count(&self.replica));
         sequencer.inherit_checksums(&mut self.replica);
+        sequencer.report_writer.set_takeover_reason(self.leadership.get_takeover_reason());
         Role::Leader(Leader::new(now_us, sequencer))
     }
 
@@ -199,15 +210,10 @@ impl Room {
     }
 
     /// Has a leader measure and report how long each absent browser needs for its handshakes.
-    fn report_handshake_allowances(&mut self, host: &mut impl Host) {
+    fn report_handshake_margins(&mut self, host: &mut impl Host) {
         if let Some(history) = self.committed.get_history() {
             let find_round_trip_us = |seats| self.delivery.find_round_trip_us(seats);
-            self.presence.get_handshake_allowances().report_absent_seats(
-                history,
-                find_round_trip_us,
-                &self.replica,
-                host,
-            );
+            self.presence.get_handshake_margins().report_absent_seats(history, find_round_trip_us, &self.replica, host);
         }
     }
 
@@ -218,14 +224,15 @@ impl Room {
             self.timers.set(Timer::AgeReport, milestone.map(|_| now_us + AGE_REPORT_INTERVAL_US));
         }
         if self.timers.is_due(Timer::Progress, now_us)
-            && let (Role::Leader(leader), Some(schedule)) = (&self.role, self.schedule)
+            && let (Role::Leader(leader), Some(schedule)) = (&mut self.role, self.schedule)
         {
+            leader.sequencer.report_writer.record_link_samples(self.delivery.take_link_samples());
             let agreed_frame_count = leader.sequencer.get_agreed_frame_count();
             self.cold.agreed_frames.handle_report(agreed_frame_count, &mut self.replica, host);
             let next_us = send_progress_report(now_us, schedule, agreed_frame_count, &self.replica, host);
             leader.sequencer.send_checksum_handover(&mut self.replica, host);
             self.timers.set(Timer::Progress, Some(next_us));
-            self.report_handshake_allowances(host);
+            self.report_handshake_margins(host);
         }
         if self.timers.is_due(Timer::ContactReport, now_us) {
             let next_us = self.presence.send_reports(now_us, &self.committed, &mut self.replica, host);

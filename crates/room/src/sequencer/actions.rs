@@ -1,9 +1,9 @@
 //! The entries that players and the backend ask for besides frames.
 
-use framelog_protocol::{Action, Control, ControlError, ControlStep, Entry, Outcome, SeatSet};
+use framelog_protocol::{Action, Control, ControlError, ControlStep, Entry, Outcome, ReportAnnotation, SeatSet};
 use framelog_replication::Replica;
 
-use super::Sequencer;
+use super::{Sequencer, SequencerContext};
 use crate::Host;
 
 impl Sequencer {
@@ -42,12 +42,19 @@ impl Sequencer {
     /// Appends the entry of `control`, unless the log has it.
     pub fn append_control(
         &mut self,
-        replica: &mut Replica,
+        context: &mut SequencerContext,
         control: &Control,
         host: &mut impl Host,
     ) -> Result<(), ControlError> {
-        if let ControlStep::Append(entry) = control.find_next_step(&self.tail)? {
-            if let Entry::Reopened { seats } = entry {
+        let step = control.find_next_step(&self.tail)?;
+        if let ControlStep::Supervise(supervision) = &step {
+            self.append_supervision(context, supervision, host);
+        } else if let ControlStep::Append(entry) = step {
+            let replica = &mut *context.replica;
+            if let (&Entry::Reopened { seats }, Control::Reopen { players, .. }) = (&entry, control) {
+                // The former player's measurements must not count for the new one.
+                self.report_writer.log_samples(replica, &mut self.tail, self.frames.get_wait_meter(), host);
+                self.tail.annotate_report(replica, &ReportAnnotation::NextPlayers(players.clone()), host);
                 self.checksums.iter_mut().for_each(|comparer| comparer.remove_reports(seats, &self.tail));
                 self.deferred_outcomes.retain(|(deferred_seats, _)| *deferred_seats != seats);
             }

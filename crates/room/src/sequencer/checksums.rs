@@ -4,7 +4,7 @@ mod handover;
 
 use std::ops::Range;
 
-use framelog_protocol::{ChecksumBatch, Desync, End, EndReason, History, SeatSet};
+use framelog_protocol::{ChecksumBatch, Desync, End, EndReason, History, SeatSet, prefetch};
 use smallvec::SmallVec;
 
 use super::checksum_vote::{MissingReports, Partition, Vote};
@@ -12,12 +12,15 @@ use crate::checksum_handover::FRAME_CAPACITY;
 
 /// Bounds the memory for games that differ in another way at each frame.
 const MAX_TIE_COUNT: usize = 16;
+/// A client's batch covers a quarter of a second, and arrives a round trip after its last frame.
+const PREFETCHED_FRAME_COUNT: u32 = 20;
 /// A difference that names no seat after this much room time is logged without one. Connected games report sooner.
 const DECISION_TIMEOUT_US: u64 = 400_000;
 
 #[derive(Debug)]
 pub(super) struct ChecksumComparer {
-    group_count: usize,
+    /// A copy of the creation's seat groups, which spares each batch a cache miss.
+    groups: SmallVec<[SeatSet; 8]>,
     /// The oldest frame that accepts reports.
     next_frame: u32,
     reporters: Box<[SeatSet; FRAME_CAPACITY as usize]>,
@@ -38,12 +41,12 @@ pub(super) struct ChecksumComparer {
 
 impl ChecksumComparer {
     pub fn new(history: &History) -> Self {
-        let group_count = history.get_creation().seat_groups.len();
+        let groups = &history.get_creation().seat_groups;
         Self {
-            group_count,
+            groups: SmallVec::from_slice(groups),
             next_frame: history.get_frame_count().saturating_sub(FRAME_CAPACITY),
             reporters: Box::new([SeatSet::EMPTY; _]),
-            checksums: vec![0; group_count * FRAME_CAPACITY as usize].into(),
+            checksums: vec![0; groups.len() * FRAME_CAPACITY as usize].into(),
             final_seats: SeatSet::EMPTY,
             differing_seats: history.get_desync().map_or(SeatSet::EMPTY, |desync| desync.minority),
             ties: Vec::new(),
@@ -53,10 +56,18 @@ impl ChecksumComparer {
         }
     }
 
+    /// Starts to load the reports of the newest of `frame_count` frames.
+    pub fn prefetch_reports(&self, frame_count: u32) {
+        for frame in (frame_count.saturating_sub(PREFETCHED_FRAME_COUNT)..frame_count).step_by(4) {
+            let index = (frame % FRAME_CAPACITY) as usize;
+            prefetch(&self.reporters[index]);
+            prefetch(&self.checksums[index * self.groups.len()]);
+        }
+    }
+
     /// Stores the checksums of the newest frames of `history`, and compares each with the other seats' reports.
     pub fn insert(&mut self, seats: SeatSet, batch: ChecksumBatch, history: &History) {
-        let groups = &history.get_creation().seat_groups;
-        let Some(group_index) = groups.iter().position(|group| *group == seats) else { return };
+        let Some(group_index) = self.groups.iter().position(|group| *group == seats) else { return };
         self.final_seats.0 |= if batch.is_final { seats.0 } else { 0 };
         self.discard_until(history.get_frame_count().saturating_sub(FRAME_CAPACITY), history);
         let open_frames = self.next_frame..history.get_frame_count();
@@ -64,9 +75,16 @@ impl ChecksumComparer {
             let index = (frame % FRAME_CAPACITY) as usize;
             // A seat's first report of a frame stands, so that it cannot withdraw one that has differed.
             if !seats.is_subset(self.reporters[index]) {
-                self.reporters[index].0 |= seats.0;
-                self.checksums[index * self.group_count + group_index] = checksum;
-                self.compare_frame(frame, history, MissingReports::Expected);
+                let (reporters, checksums) = (self.reporters[index], &mut self.checksums[index * self.groups.len()..]);
+                (self.reporters[index].0, checksums[group_index]) = (reporters.0 | seats.0, checksum);
+                // Until the first difference, any earlier report of a frame stands for all.
+                match self.groups.iter().position(|group| group.is_subset(reporters)) {
+                    None => {}
+                    Some(other_index) if self.desync_frame.is_none() && checksums[other_index] == checksum => {
+                        self.last_agreed_frame = self.last_agreed_frame.max(Some(frame));
+                    }
+                    _ => self.compare_frame(frame, history, MissingReports::Expected),
+                }
             }
         }
         self.decide_ties(history, MissingReports::Skipped);
@@ -138,7 +156,9 @@ impl ChecksumComparer {
     /// Compares and discards the frames before `end_frame`, with the reports that there are.
     fn discard_until(&mut self, end_frame: u32, history: &History) {
         for frame in self.next_frame..end_frame.min(self.next_frame + FRAME_CAPACITY) {
-            self.compare_frame(frame, history, MissingReports::Skipped);
+            if self.desync_frame.is_some() {
+                self.compare_frame(frame, history, MissingReports::Skipped);
+            }
             self.reporters[(frame % FRAME_CAPACITY) as usize] = SeatSet::EMPTY;
         }
         self.next_frame = self.next_frame.max(end_frame);
@@ -154,9 +174,9 @@ impl ChecksumComparer {
     }
 
     /// Also returns the number of reports.
-    fn partition_reports(&self, frame: u32, history: &History) -> (Partition, usize) {
+    fn partition_reports(&self, frame: u32) -> (Partition, usize) {
         let index = (frame % FRAME_CAPACITY) as usize;
-        let reports = history.get_creation().seat_groups.iter().zip(&self.checksums[index * self.group_count..]);
+        let reports = self.groups.iter().zip(&self.checksums[index * self.groups.len()..]);
         let (mut sides, mut report_count) = (SmallVec::<[(u32, SeatSet); 4]>::new(), 0);
         for (group, checksum) in reports.filter(|(group, _)| group.is_subset(self.reporters[index])) {
             report_count += 1;
@@ -170,7 +190,7 @@ impl ChecksumComparer {
 
     /// Notes whether the reports of `frame` agree, and returns their partition if they do not.
     fn find_difference(&mut self, frame: u32, history: &History) -> Option<Partition> {
-        let (partition, report_count) = self.partition_reports(frame, history);
+        let (partition, report_count) = self.partition_reports(frame);
         if partition.len() < 2 {
             self.last_agreed_frame = self.last_agreed_frame.max((report_count > 1).then_some(frame));
             return None;

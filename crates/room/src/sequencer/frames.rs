@@ -2,20 +2,23 @@
 
 use arrayvec::ArrayVec;
 use framelog_protocol::{
-    Annotation, Entry, FrameDelta, History, MAX_FRAME_INPUT_BYTES, Member, SeatSet, SeatStatus, SlotKind, SlotKinds,
-    Writer,
+    Annotation, Entry, FrameDelta, History, MAX_FRAME_INPUT_BYTES, Member, RoomSettings, SeatSet, SeatStatus, SlotKind,
+    SlotKinds, Writer, apply_frame_groups,
 };
 
 use super::SequencerContext;
-use super::deadline::DeadlinePolicy;
+use super::deadline::{DeadlinePolicy, OpenFrame};
 use super::log_clock::LogClock;
 use super::resumption::{Resumption, ResumptionStep};
 use super::schedule::Schedule;
 use super::tail::Tail;
+use super::wait_meter::WaitMeter;
 use crate::Host;
 
 /// The time from the start entry until frame 0 is due, in which clients align their clocks.
 const START_LEAD_US: u64 = 400_000;
+/// The same after the backend's pause. It is less than a client's clock can be ahead and still wait for the schedule.
+const RESUME_LEAD_US: u64 = 200_000;
 /// An inherited schedule is discarded if it puts the newest frame this far in the future.
 const MAX_SCHEDULE_LEAD_US: u64 = 100_000;
 /// A sequencer that runs this much later than it asked to was stalled, and may not have read all inputs yet.
@@ -27,6 +30,8 @@ const CLOCK_CHECK_DURATION_US: u64 = 100_000;
 const CLOCK_CHECK_INTERVAL_US: u64 = 10_000;
 /// A complete frame closes up to this long before it is due, which takes the clients' safety margin out of the latency.
 const MAX_EARLY_CLOSE_US: u64 = 5000;
+/// The players learn within this time that their groups of frames have become smaller.
+const GROUP_CHANGE_DURATION_US: u64 = 500_000;
 
 #[derive(Debug)]
 pub(super) struct FrameCloser {
@@ -36,6 +41,10 @@ pub(super) struct FrameCloser {
     /// When the next frame asked to be looked at again.
     wake_us: Option<u64>,
     clock_check_end_us: u64,
+    /// The frames that are due together.
+    frames_per_datagram: u32,
+    /// Until the time in it, the players may still send groups of this larger size.
+    previous_groups: (u32, u64),
     deadline_policy: DeadlinePolicy,
     resumption: Resumption,
     pub log_clock: LogClock,
@@ -66,6 +75,8 @@ impl FrameCloser {
             is_stalled: false,
             wake_us: None,
             clock_check_end_us: 0,
+            frames_per_datagram: tail.get_settings().frames_per_datagram,
+            previous_groups: (1, 0),
             deadline_policy: DeadlinePolicy::new(now_us, next_due_us, tail),
             resumption: Resumption::default(),
             log_clock: LogClock::new(context, tail),
@@ -73,9 +84,14 @@ impl FrameCloser {
     }
 
     /// Notes that the player of `seats` was heard.
+    #[inline(always)]
+    pub fn handle_message(&mut self, context: &SequencerContext, seats: SeatSet, tail: &History) {
+        self.deadline_policy.handle_message(context.now_us, seats, tail, context.inputs);
+    }
+
     #[inline]
-    pub fn handle_message(&mut self, seats: SeatSet) {
-        self.deadline_policy.handle_message(seats);
+    pub fn get_wait_meter(&mut self) -> &mut WaitMeter {
+        &mut self.deadline_policy.wait_meter
     }
 
     /// Notes that the log takes no frames for now.
@@ -83,10 +99,18 @@ impl FrameCloser {
         (self.is_waiting, self.is_stalled) = (false, true);
     }
 
+    /// Schedules the frame after the backend's pause. The inputs that the players have queued take their usual ticks.
+    pub fn resume_match(&mut self, context: &mut SequencerContext, tail: &History, host: &mut impl Host) {
+        let lead_us = if tail.get_frame_count() == 0 { START_LEAD_US } else { RESUME_LEAD_US };
+        let due_us = replace_schedule(context, tail, lead_us, host);
+        self.deadline_policy.handle_pause_end(due_us, tail.get_settings());
+        (self.wake_us, self.resumption) = (None, Resumption::default());
+    }
+
     /// Returns whether the inputs that have arrived may let [`Self::advance`] close a frame.
-    #[inline]
+    #[inline(always)]
     pub fn may_close(&self, context: &SequencerContext, tail: &History) -> bool {
-        self.is_waiting || can_close_early(context, tail)
+        self.is_waiting || self.can_close_early(context, tail)
     }
 
     /// Closes the next frame, or returns the time until which it stays open.
@@ -104,7 +128,7 @@ impl FrameCloser {
         if now_us < self.clock_check_end_us {
             self.follow_clock_jump(context, host);
         }
-        if self.is_stalled {
+        if self.is_stalled || host.get_client_queue_delay_us() > MAX_WAKE_DELAY_US {
             self.deadline_policy.resume(now_us);
         }
         (self.is_waiting, self.is_stalled) = (false, false);
@@ -112,6 +136,8 @@ impl FrameCloser {
         if self.wake_us.is_none() {
             self.log_clock.log_next_frame(context, tail, host);
             close_frame(context, tail, host);
+            let is_grouped = self.frames_per_datagram > tail.get_settings().frames_per_datagram;
+            host.get_counters().grouped_frame_total += u64::from(is_grouped);
         }
         self.wake_us
     }
@@ -120,8 +146,13 @@ impl FrameCloser {
     #[inline]
     fn update_deadline(&mut self, context: &mut SequencerContext, tail: &History, host: &mut impl Host) -> Option<u64> {
         let (now_us, frame) = (context.now_us, tail.get_frame_count());
-        let overdue_us = match context.schedule.map(|schedule| schedule.get_due_us(tail.get_settings(), frame)) {
-            Some(due_us) if now_us < due_us && !can_close_early(context, tail) => return Some(due_us),
+        let player_settings = self.update_groups(
+            now_us,
+            tail.get_settings(),
+            context.group_duration_us.max(host.get_group_duration_us()),
+        );
+        let overdue_us = match self.get_due_us(context, tail) {
+            Some(due_us) if now_us < due_us && !self.can_close_early(context, tail) => return Some(due_us),
             Some(due_us) => now_us.saturating_sub(due_us),
             None => u64::MAX,
         };
@@ -145,8 +176,12 @@ impl FrameCloser {
         }
         let deadline_us = match step {
             ResumptionStep::ApplyDeadline => {
-                let due_us = now_us - overdue_us;
-                self.deadline_policy.update_deadline((now_us, due_us), tail, context.inputs, awaited, host)
+                let mut due_us = now_us - overdue_us;
+                if player_settings.frames_per_datagram > self.frames_per_datagram {
+                    due_us = context.schedule.map_or(due_us, |schedule| schedule.get_due_us(&player_settings, frame));
+                }
+                let frame = OpenFrame { now_us, due_us, tail, settings: &player_settings };
+                self.deadline_policy.update_deadline(frame, context.inputs, awaited, host)
             }
             ResumptionStep::WaitUntil(deadline_us) if now_us < self.clock_check_end_us => {
                 Some(deadline_us.min(now_us + CLOCK_CHECK_INTERVAL_US))
@@ -160,6 +195,31 @@ impl FrameCloser {
         };
         self.is_waiting = deadline_us.is_some();
         deadline_us
+    }
+
+    /// Follows `group_duration_us`, and returns `settings` with the largest groups that the players may be sending.
+    #[inline]
+    fn update_groups(&mut self, now_us: u64, settings: &RoomSettings, group_duration_us: u64) -> RoomSettings {
+        self.frames_per_datagram = apply_frame_groups(settings, group_duration_us).frames_per_datagram;
+        if self.frames_per_datagram >= self.previous_groups.0 || now_us >= self.previous_groups.1 {
+            self.previous_groups = (self.frames_per_datagram, now_us + GROUP_CHANGE_DURATION_US);
+        }
+        settings.with_frames_per_datagram(self.previous_groups.0)
+    }
+
+    /// Returns when the frame after `tail` is due, which is with the last of its group.
+    #[inline]
+    fn get_due_us(&self, context: &SequencerContext, tail: &History) -> Option<u64> {
+        let last_frame = tail.get_frame_count() | (self.frames_per_datagram - 1);
+        context.schedule.map(|schedule| schedule.get_due_us(tail.get_settings(), last_frame))
+    }
+
+    /// Returns whether the next frame has every seat's input and is nearly due.
+    #[inline(always)]
+    fn can_close_early(&self, context: &SequencerContext, tail: &History) -> bool {
+        context.inputs.get_arrivals(tail.get_frame_count()).received
+            == SeatSet::from_count(tail.get_settings().seat_count)
+            && self.get_due_us(context, tail).is_some_and(|due_us| due_us <= context.now_us + MAX_EARLY_CLOSE_US)
     }
 
     /// Moves the schedule with the local clock, if the apparent pause was a jump of that clock.
@@ -204,16 +264,6 @@ fn replace_schedule(context: &mut SequencerContext, tail: &History, lead_us: u64
     let (settings, frame) = (tail.get_settings(), tail.get_frame_count());
     let schedule = Schedule::align(id, settings, frame, context.now_us + lead_us, host.choose_tick_phase(&members));
     context.schedule.insert(schedule).get_due_us(settings, frame)
-}
-
-/// Returns whether the next frame has every seat's input and is nearly due.
-#[inline]
-fn can_close_early(context: &SequencerContext, tail: &History) -> bool {
-    let (settings, frame) = (tail.get_settings(), tail.get_frame_count());
-    context.inputs.get_arrivals(frame).received == SeatSet::from_count(settings.seat_count)
-        && context
-            .schedule
-            .is_some_and(|schedule| schedule.get_due_us(settings, frame) <= context.now_us + MAX_EARLY_CLOSE_US)
 }
 
 #[inline]

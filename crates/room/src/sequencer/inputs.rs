@@ -84,9 +84,11 @@ impl Inputs {
     }
 
     /// Takes in a message from the session that holds its seats in `history`.
-    #[inline]
+    #[inline(always)]
     pub fn handle_upstream(&mut self, now_us: u64, history: &History, sender: Sender, upstream: &Upstream) {
-        self.initialize(history);
+        if self.players.is_empty() {
+            self.initialize(history);
+        }
         let (Sender { seats, session_id, .. }, settings) = (sender, history.get_settings());
         let Some(player) = self.players.iter_mut().find(|player| player.seats == seats) else { return };
         player.present_until_us = now_us + get_presence_timeout_us(settings);
@@ -103,7 +105,7 @@ impl Inputs {
         }
     }
 
-    #[inline]
+    #[cold]
     fn initialize(&mut self, history: &History) {
         if self.players.is_empty() {
             self.players = history.get_creation().seat_groups.iter().copied().map(Player::new).collect();
@@ -142,9 +144,10 @@ impl Inputs {
     }
 
     /// Returns the longest wait for `late_seats` that freezes no other player, if another is playing.
-    pub(super) fn get_roommate_tolerance_us(&self, now_us: u64, late_seats: SeatSet) -> Option<u64> {
-        let is_roommate = |other: &&Player| other.seats != late_seats && other.is_playing && other.is_present(now_us);
-        self.players.iter().filter(is_roommate).map(|other| u64::from(other.wait_tolerance_2ms) * 2000).min()
+    pub(super) fn get_other_player_tolerance_us(&self, now_us: u64, late_seats: SeatSet) -> Option<u64> {
+        let is_other_player =
+            |other: &&Player| other.seats != late_seats && other.is_playing && other.is_present(now_us);
+        self.players.iter().filter(is_other_player).map(|other| u64::from(other.wait_tolerance_2ms) * 2000).min()
     }
 
     /// Keeps `seats` from being waited for again until they are heard.
@@ -164,8 +167,9 @@ impl Inputs {
             let is_present = player.is_present(now_us);
             let has_contact = std::mem::take(&mut player.has_new_message) || player.seats.is_subset(contacted_seats);
             player.silent_frame_count = if has_contact { 0 } else { player.silent_frame_count.saturating_add(1) };
-            let is_heard = has_contact || (is_present && u32::from(player.silent_frame_count) <= presence_frame_count);
-            present_seats.0 |= if is_heard { player.seats.0 } else { 0 };
+            let is_in_contact =
+                has_contact || (is_present && u32::from(player.silent_frame_count) <= presence_frame_count);
+            present_seats.0 |= if is_in_contact { player.seats.0 } else { 0 };
             if player.seats.is_subset(received) {
                 player.returning_until_us = 0;
                 silent_seats.0 |= if is_present || has_contact { 0 } else { player.seats.0 };

@@ -11,11 +11,14 @@ mod frames;
 mod input_buffer;
 mod inputs;
 mod log_clock;
+mod report_writer;
 mod resumption;
 mod schedule;
+mod supervision;
 mod tail;
 #[cfg(test)]
 mod tests;
+mod wait_meter;
 
 use framelog_protocol::{
     ChecksumBatch, End, EndReason, Entry, FINAL_CHECKSUM_TIMEOUT_US, Feature, History, Outcome, Phase, SeatSet,
@@ -26,6 +29,7 @@ use framelog_replication::Replica;
 use self::checksums::ChecksumComparer;
 use self::frames::FrameCloser;
 pub(crate) use self::inputs::{Inputs, get_presence_timeout_us};
+use self::report_writer::ReportWriter;
 pub(crate) use self::schedule::Schedule;
 pub use self::schedule::TICK_PHASE_COUNT;
 use self::tail::Tail;
@@ -49,6 +53,8 @@ pub(crate) struct SequencerContext<'a> {
     pub committed_frame_count: u32,
     /// When the newest frame was committed here.
     pub frame_commit_us: u64,
+    /// See [`crate::delivery::Delivery::get_group_duration_us`].
+    pub group_duration_us: u64,
 }
 
 /// A pending look at the absent seats.
@@ -63,6 +69,7 @@ struct ExpiryCheck {
 pub(crate) struct Sequencer {
     tail: Tail,
     frames: FrameCloser,
+    pub report_writer: ReportWriter,
     expiry_check: Option<ExpiryCheck>,
     checksums: Option<ChecksumComparer>,
     /// The value of [`Self::get_agreed_frame_count`] under earlier leaders.
@@ -75,6 +82,8 @@ pub(crate) struct Sequencer {
     stopped_log_length: Option<u32>,
     checksum_deadline_us: Option<u64>,
     has_restarted_checksum_timeout: bool,
+    /// When a pause or the wait for a verdict next logs its duration.
+    supervision_due_us: Option<u64>,
     /// The takeover, or the end of the latest stall. After a clock jump the players follow the schedule, so the frames
     /// from then on can advance room time faster than real time.
     resumed_at: ClockReading,
@@ -91,10 +100,12 @@ impl Sequencer {
     /// Takes over a log that ends in `tail`, in a room that was created `age_us` ago.
     pub fn new(context: &mut SequencerContext, tail: History, age_us: u64) -> Self {
         let join_deadline_us = get_join_deadline_us(context.now_us, age_us, &tail);
+        let tail = Tail::new(tail);
         Self {
+            report_writer: ReportWriter::new(context, &tail, age_us),
             frames: FrameCloser::new(context, &tail),
             resumed_at: ClockReading::before_next_frame(context.now_us, &tail),
-            tail: Tail::new(tail),
+            tail,
             expiry_check: None,
             clock_drift: None,
             checksums: None,
@@ -104,6 +115,7 @@ impl Sequencer {
             stopped_log_length: None,
             checksum_deadline_us: None,
             has_restarted_checksum_timeout: false,
+            supervision_due_us: None,
         }
     }
 
@@ -111,6 +123,10 @@ impl Sequencer {
     #[inline]
     pub fn get_tail(&self) -> &History {
         &self.tail
+    }
+
+    pub fn prefetch_checksums(&self) {
+        self.checksums.iter().for_each(|comparer| comparer.prefetch_reports(self.tail.get_frame_count()));
     }
 
     /// Takes in that the room is `age_us` old, which is more than this replica knew.
@@ -136,7 +152,7 @@ impl Sequencer {
     }
 
     /// Takes in a player's message. Returns whether it appended an entry or may have completed a frame.
-    #[inline]
+    #[inline(always)]
     pub fn handle_upstream(
         &mut self,
         context: &mut SequencerContext,
@@ -164,10 +180,10 @@ impl Sequencer {
             let repeats_uncommitted_input = upstream.inputs.is_some_and(|runs| {
                 runs.first_frame.saturating_sub(upstream.unchanged_frame_count.into()) > context.committed_frame_count
             });
-            let upstream =
-                if repeats_uncommitted_input { &Upstream { unchanged_frame_count: 0, ..*upstream } } else { upstream };
+            let unchanged_frame_count = if repeats_uncommitted_input { 0 } else { upstream.unchanged_frame_count };
+            let upstream = &Upstream { unchanged_frame_count, ..*upstream };
             context.inputs.handle_upstream(context.now_us, tail, sender, upstream);
-            self.frames.handle_message(seats);
+            self.frames.handle_message(context, seats, tail);
             if !upstream.actions.is_empty() {
                 self.append_actions(context.replica, seats, upstream.actions, host);
             }
@@ -201,6 +217,7 @@ impl Sequencer {
                 return None;
             }
             self.frames.log_clock.log_late_commit(context, &mut self.tail, host);
+            self.report_writer.advance(context, &mut self.tail, self.frames.get_wait_meter(), host);
             let deadline_us = self.append_next_entry(context, host);
             if let Some(check) = self.expiry_check.take_if(|check| check.due_us <= context.now_us) {
                 self.expire_seats(context, check, host);
@@ -232,8 +249,12 @@ impl Sequencer {
                         return Some(deadline_us);
                     }
                 }
+                if self.tail.is_awaiting_verdict() {
+                    return self.advance_supervision(context, host);
+                }
                 self.end(context.replica, reason, host);
             }
+            _ if self.tail.get_verdict().is_some() => self.stop(context.replica, EndReason::Completed, host),
             (Phase::Waiting, _) if now_us < self.join_deadline_us && seat_states.iter().any(is_awaited) => {
                 return Some(self.join_deadline_us);
             }
@@ -245,6 +266,7 @@ impl Sequencer {
             (Phase::Running, _) if self.tail.get_frame_count() >= self.tail.get_settings().frame_limit => {
                 self.stop(context.replica, EndReason::FrameLimit, host);
             }
+            (Phase::Running, _) if self.tail.is_paused() => return self.advance_supervision(context, host),
             (Phase::Running, _) => {
                 let deadline_us = self.frames.advance(context, &mut self.tail, host);
                 if deadline_us.is_none() {
@@ -288,9 +310,17 @@ impl Sequencer {
     /// Appends the entry after which no frame follows, unless the log has it.
     pub fn stop(&mut self, replica: &mut Replica, reason: EndReason, host: &mut impl Host) {
         match self.tail.get_frame_count() {
+            _ if self.tail.has_all_frames() && reason == EndReason::Requested => {
+                self.cancel_verdict_wait(replica, host)
+            }
             _ if self.tail.has_all_frames() => {}
             0 => self.end(replica, reason, host),
-            _ => _ = self.tail.propose(replica, Entry::Stopped(reason), host),
+            _ => {
+                self.report_writer.log_samples(replica, &mut self.tail, self.frames.get_wait_meter(), host);
+                if self.tail.propose(replica, Entry::Stopped(reason), host) {
+                    self.report_writer.record_reconnects(&self.tail, host);
+                }
+            }
         }
     }
 
@@ -335,7 +365,9 @@ impl Sequencer {
         let comparer = self.checksums.get_or_insert_with(|| ChecksumComparer::new(&self.tail));
         comparer.insert(seats, batch, &self.tail);
         match self.tail.get_stop_reason() {
-            Some(reason) if !self.is_awaiting_checksums() => self.end(context.replica, reason, host),
+            Some(reason) if !self.is_awaiting_checksums() && !self.tail.is_awaiting_verdict() => {
+                self.end(context.replica, reason, host)
+            }
             _ => self.propose_desync(context.replica, host),
         }
         if self.has_unsent_differences(context.replica) {

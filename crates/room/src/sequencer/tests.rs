@@ -7,6 +7,7 @@ use crate::test_support::*;
 struct Fixture {
     now_us: u64,
     frame_commit_us: u64,
+    group_duration_us: u64,
     sequencer: Option<Sequencer>,
     replica: Replica,
     inputs: Inputs,
@@ -19,8 +20,17 @@ impl Fixture {
     /// Returns a leader whose first `player_count` seats are claimed.
     fn new(player_count: usize) -> Self {
         let ((replica, host), (inputs, presence)) = (create_leader(), Default::default());
-        let mut fixture =
-            Self { now_us: 0, frame_commit_us: 0, sequencer: None, replica, inputs, presence, schedule: None, host };
+        let mut fixture = Self {
+            now_us: 0,
+            frame_commit_us: 0,
+            group_duration_us: 0,
+            sequencer: None,
+            replica,
+            inputs,
+            presence,
+            schedule: None,
+            host,
+        };
         (0..player_count).for_each(|seat| fixture.send(create_sender(seat), Upstream::default()));
         fixture
     }
@@ -42,6 +52,7 @@ impl Fixture {
             schedule,
             committed_frame_count: u32::MAX,
             frame_commit_us: self.frame_commit_us,
+            group_duration_us: self.group_duration_us,
         };
         let create_sequencer = || Sequencer::new(context, History::from_first_entry(&encode_first_entry()).unwrap(), 0);
         let sequencer = sequencer.get_or_insert_with(create_sequencer);
@@ -92,8 +103,8 @@ fn match_starts_with_the_last_claim_or_at_the_join_timeout() {
 }
 
 #[test]
-fn complete_frame_closes_at_once_and_a_late_input_is_awaited_for_the_roommates_slack() {
-    for (player_count, expected) in [(4, (0, Slot::Input(&[7]))), (3, (100_000, Slot::Missed(MissReason::Late)))] {
+fn complete_frame_closes_at_once_and_a_late_input_is_awaited_for_the_other_players_slack_less_a_reserve() {
+    for (player_count, expected) in [(4, (0, Slot::Input(&[7]))), (3, (75_000, Slot::Missed(MissReason::Late)))] {
         let mut fixture = Fixture::start_match();
         fixture.send_inputs(player_count);
         assert_eq!((fixture.run_until(|tail| tail.get_frame_count() == 1), fixture.get_tail().get_slot(3)), expected);
@@ -101,15 +112,38 @@ fn complete_frame_closes_at_once_and_a_late_input_is_awaited_for_the_roommates_s
 }
 
 #[test]
-fn outage_ends_the_wait_for_a_silent_player_only_while_a_roommate_is_heard() {
-    for (has_player_outage, roommate_frame_count, expected_ms) in [(true, 2, 20), (true, 1, 100), (false, 2, 100)] {
+fn outage_ends_the_wait_for_a_silent_player_only_while_another_player_is_heard() {
+    for (has_player_outage, other_player_frame_count, expected_ms) in [(true, 2, 20), (true, 1, 75), (false, 2, 60)] {
         let mut fixture = Fixture::start_match();
         fixture.host.has_player_outage = has_player_outage;
         fixture.send_inputs(3);
-        let inputs = Some(InputRuns { first_frame: roommate_frame_count - 1, bytes: &[3, 7] });
+        let inputs = Some(InputRuns { first_frame: other_player_frame_count - 1, bytes: &[3, 7] });
         fixture.send(create_sender(0), Upstream { inputs, ..Upstream::default() });
         assert_eq!(fixture.run_until(|tail| tail.get_frame_count() >= 1) / 1000, expected_ms);
     }
+}
+
+#[test]
+fn lasting_backlog_prolongs_a_wait_only_until_another_players_later_input_has_been_read() {
+    for (other_player_frame_count, expected_ms) in [(2, 75..76), (1, 150..500)] {
+        let mut fixture = Fixture::start_match();
+        fixture.host.client_queue_delay_us = 100_000;
+        fixture.send_inputs(3);
+        let inputs = Some(InputRuns { first_frame: other_player_frame_count - 1, bytes: &[3, 7] });
+        fixture.send(create_sender(0), Upstream { inputs, ..Upstream::default() });
+        let wait_ms = fixture.run_until(|tail| tail.get_frame_count() >= 1) / 1000;
+        assert!(expected_ms.contains(&wait_ms), "wait_ms is {wait_ms} with {other_player_frame_count} frames");
+    }
+}
+
+#[test]
+fn first_half_of_a_group_closes_180_ms_after_the_previous_group_in_a_lasting_backlog() {
+    let mut fixture = Fixture::start_match();
+    (fixture.group_duration_us, fixture.host.client_queue_delay_us) = (4 * TICK_US, 100_000);
+    fixture.now_us = fixture.advance().unwrap();
+    fixture.send_inputs(3);
+    let wait_us = fixture.run_until(|tail| tail.get_frame_count() >= 1);
+    assert_eq!((4 * TICK_US + wait_us, fixture.get_tail().get_slot(3)), (180_000, Slot::Missed(MissReason::Late)));
 }
 
 #[test]
@@ -236,8 +270,10 @@ fn kicked_players_final_checksums_do_not_count_for_the_next_generation() {
     let batch = ChecksumBatch { checksums: &[[1; 4]], is_final: true, ..ChecksumBatch::default() };
     (0..4)
         .for_each(|seat| fixture.send(create_sender(seat), Upstream { checksums: Some(batch), ..Upstream::default() }));
-    for control in [Control::Kick { seat: 3, generation: 0 }, Control::Reopen { seat: 3, generation: 0 }] {
-        fixture.call(|sequencer, context, host| sequencer.append_control(context.replica, &control, host)).unwrap();
+    for control in
+        [Control::Kick { seat: 3, generation: 0 }, Control::Reopen { seat: 3, generation: 0, players: Vec::new() }]
+    {
+        fixture.call(|sequencer, context, host| sequencer.append_control(context, &control, host)).unwrap();
     }
     fixture.send(Sender { generation: 1, session_id: SessionId(9), ..create_sender(3) }, Upstream::default());
     fixture.call(|sequencer, context, host| sequencer.stop(context.replica, EndReason::Requested, host));
@@ -284,10 +320,27 @@ fn outcomes_received_during_a_failed_transfer_precede_the_end() {
 #[test]
 fn kicked_players_deferred_outcome_does_not_count_for_the_next_generation() {
     let mut fixture = submit_outcomes_during_failed_transfer();
-    for control in [Control::Kick { seat: 3, generation: 0 }, Control::Reopen { seat: 3, generation: 0 }] {
-        fixture.call(|sequencer, context, host| sequencer.append_control(context.replica, &control, host)).unwrap();
+    for control in
+        [Control::Kick { seat: 3, generation: 0 }, Control::Reopen { seat: 3, generation: 0, players: Vec::new() }]
+    {
+        fixture.call(|sequencer, context, host| sequencer.append_control(context, &control, host)).unwrap();
     }
     fixture.send(Sender { generation: 1, session_id: SessionId(9), ..create_sender(3) }, Upstream::default());
     let expected_seats = SeatSet::from_count(3);
     assert_eq!(end_match(fixture), (expected_seats, expected_seats));
+}
+
+#[test]
+fn pause_ends_at_its_limit_and_a_repeated_request_does_not_start_another() {
+    let mut fixture = Fixture::start_match();
+    let toggle_pause = |fixture: &mut Fixture, pause_change_count| {
+        let control = Control::TogglePause { pause_change_count };
+        fixture.call(|sequencer, context, host| sequencer.append_control(context, &control, host))
+    };
+    assert_eq!(toggle_pause(&mut fixture, 0), Ok(()));
+    assert_eq!(fixture.run_until(|tail| !tail.is_paused()), u64::from(framelog_protocol::MAX_PAUSED_MS) * 1000);
+    assert_eq!(fixture.get_tail().get_frame_count(), 0);
+    assert_eq!(toggle_pause(&mut fixture, 0), Ok(()));
+    assert_eq!(toggle_pause(&mut fixture, 2), Err(framelog_protocol::ControlError::PauseLimit));
+    assert!(fixture.run_until(|tail| tail.get_frame_count() == 1) < SECOND_US);
 }

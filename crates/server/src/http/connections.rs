@@ -13,9 +13,11 @@ use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::TokioIo;
 use hyper_util::service::TowerToHyperService;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::oneshot;
 use tokio::task::JoinHandle;
+use tokio_rustls::TlsAcceptor;
 
 /// With the evicted ones, half of the usual limit of 1,024 open files. The other half suffices for 64 threads.
 pub(crate) const MAX_CONNECTION_COUNT: usize = 512 - MAX_EVICTED_COUNT;
@@ -28,6 +30,7 @@ const EVICTION_TIMEOUT: Duration = Duration::from_secs(5);
 pub(crate) async fn serve_connections(
     mut listener: TcpListener,
     router: Router,
+    get_tls_acceptor: impl Fn() -> Option<TlsAcceptor>,
     max_connection_count: usize,
 ) -> Infallible {
     // Oldest first. Dropping a sender evicts its connection.
@@ -46,21 +49,41 @@ pub(crate) async fn serve_connections(
             task.abort();
         }
         let (eviction_sender, eviction) = oneshot::channel();
-        connections
-            .push_back((tokio::spawn(serve_connection(stream, address, router.clone(), eviction)), eviction_sender));
+        connections.push_back((
+            tokio::spawn(accept_connection(stream, address, router.clone(), get_tls_acceptor(), eviction)),
+            eviction_sender,
+        ));
         // The evicted and the aborted connection close their sockets before the next one is accepted.
         tokio::task::yield_now().await;
     }
 }
 
 /// An error ends only this connection, and its caller sees it.
-async fn serve_connection(
+async fn accept_connection(
     stream: TcpStream,
+    address: SocketAddr,
+    router: Router,
+    tls_acceptor: Option<TlsAcceptor>,
+    mut eviction: oneshot::Receiver<Infallible>,
+) {
+    _ = stream.set_nodelay(true);
+    let Some(acceptor) = tls_acceptor else { return serve_connection(stream, address, router, eviction).await };
+    let handshake = tokio::select! {
+        handshake = acceptor.accept(stream) => handshake,
+        _ = &mut eviction => return,
+    };
+    match handshake {
+        Ok(stream) => serve_connection(stream, address, router, eviction).await,
+        Err(error) => tracing::debug!(caller = %address, %error, "a TLS handshake has failed"),
+    }
+}
+
+async fn serve_connection(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
     address: SocketAddr,
     router: Router,
     eviction: oneshot::Receiver<Infallible>,
 ) {
-    _ = stream.set_nodelay(true);
     let router = TowerToHyperService::new(router);
     let service = service_fn(|mut request: hyper::Request<hyper::body::Incoming>| {
         request.extensions_mut().insert(address);
@@ -93,7 +116,7 @@ mod tests {
     async fn start_server(router: Router, max_connection_count: usize) -> SocketAddr {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let address = listener.local_addr().unwrap();
-        tokio::spawn(serve_connections(listener, router, max_connection_count));
+        tokio::spawn(serve_connections(listener, router, || None, max_connection_count));
         address
     }
 

@@ -2,21 +2,21 @@
 
 use std::sync::Arc;
 
+use axum::Json;
 use axum::body::Bytes;
 use axum::extract::rejection::{BytesRejection, PathRejection};
 use axum::extract::{Path, State};
 use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
-use axum::{Extension, Json};
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use framelog_cluster::{ApiRequest, ApiResponse};
 use framelog_protocol::RoomId;
 
+use super::ApiState;
 use super::error::HttpError;
 use super::request::{decode_body, parse_idempotency_key};
 use super::rooms::{RoomPath, convert_to_error, parse_room_id, request_room};
-use super::{ApiState, Caller};
 use crate::api::{CommandRequest, CommandResponse, KickRequest, SeatTokenRequest, SeatTokenResponse};
 
 type SeatPath = Result<Path<(String, String)>, PathRejection>;
@@ -49,35 +49,31 @@ pub(super) async fn send_command(
 
 pub(super) async fn kick_seat(
     State(state): State<Arc<ApiState>>,
-    Extension(caller): Extension<Caller>,
     path: SeatPath,
     body: Result<Bytes, BytesRejection>,
 ) -> Result<Response, HttpError> {
     let ((room_id, seat), KickRequest { generation }) = (parse_seat_path(path)?, decode_body(body)?);
     let response = request_room(&state, ApiRequest::KickSeat { room_id, seat, generation }).await.into_response();
-    let (status, api_key_index) = (response.status().as_u16(), caller.api_key_index);
-    tracing::info!(caller = %caller.address, api_key_index, %room_id, seat, generation, status, "API request to kick a seat");
     Ok(response)
 }
 
 pub(super) async fn create_seat_token(
     State(state): State<Arc<ApiState>>,
-    Extension(caller): Extension<Caller>,
     path: SeatPath,
     body: Result<Bytes, BytesRejection>,
 ) -> Result<Response, HttpError> {
-    let ((room_id, seat), SeatTokenRequest { backfill: is_backfill }) = (parse_seat_path(path)?, decode_body(body)?);
+    let ((room_id, seat), SeatTokenRequest { backfill: is_backfill, players }) =
+        (parse_seat_path(path)?, decode_body(body)?);
+    if !is_backfill && !players.is_empty() {
+        return Err(HttpError::from_invalid_field("players", "players needs backfill to be true"));
+    }
     let response =
-        match state.choose_thread().call_api(ApiRequest::CreateSeatToken { room_id, seat, is_backfill }).await {
+        match state.choose_thread().call_api(ApiRequest::CreateSeatToken { room_id, seat, is_backfill, players }).await
+        {
             ApiResponse::SeatToken { token, generation } => {
                 (StatusCode::CREATED, Json(SeatTokenResponse { token, generation })).into_response()
             }
             response => convert_to_error(response).into_response(),
         };
-    let (status, api_key_index) = (response.status().as_u16(), caller.api_key_index);
-    tracing::info!(
-        caller = %caller.address, api_key_index, %room_id, seat, is_backfill, status,
-        "API request to create a seat token"
-    );
     Ok(response)
 }

@@ -4,6 +4,7 @@ use axum::Json;
 use axum::http::{HeaderValue, StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use framelog_cluster::{ApiError, UnavailableReason};
+use framelog_metadata::RequestError;
 use framelog_protocol::ControlError;
 
 use crate::api::{ErrorDetail, ErrorResponse};
@@ -28,6 +29,15 @@ impl HttpError {
         error
     }
 
+    pub fn is_not_found(&self) -> bool {
+        self.status == StatusCode::NOT_FOUND
+    }
+
+    /// Returns whether the room may have ended, although the cluster cannot show that.
+    pub fn may_hide_result(&self) -> bool {
+        [StatusCode::NOT_FOUND, StatusCode::GONE, StatusCode::SERVICE_UNAVAILABLE].contains(&self.status)
+    }
+
     pub fn from_unavailable(code: &str, message: impl ToString, retry_after_s: u32) -> Self {
         Self { retry_after_s: Some(retry_after_s), ..Self::new(StatusCode::SERVICE_UNAVAILABLE, code, message) }
     }
@@ -42,6 +52,11 @@ impl From<ApiError> for HttpError {
             ApiError::RoomNotEnded => Self::new(StatusCode::CONFLICT, "room_not_ended", error),
             ApiError::RoomLost { .. } => Self::new(StatusCode::GONE, "room_lost", error),
             ApiError::RoomNotLost => Self::new(StatusCode::CONFLICT, "room_not_lost", error),
+            ApiError::UnknownServer(_) => Self::new(StatusCode::NOT_FOUND, "unknown_server", error),
+            ApiError::ServerRunning(_) => Self::new(StatusCode::CONFLICT, "server_running", error),
+            ApiError::QuotaExceeded => {
+                Self { retry_after_s: Some(1), ..Self::new(StatusCode::TOO_MANY_REQUESTS, "quota_exceeded", error) }
+            }
             ApiError::Control(control_error) => {
                 let code = match control_error {
                     ControlError::RateLimited => {
@@ -51,6 +66,9 @@ impl From<ApiError> for HttpError {
                         };
                     }
                     ControlError::UnknownSeat => return Self::from_invalid_field("generation", error),
+                    ControlError::UnconfirmedFrame { .. } => return Self::from_invalid_field("frame", error),
+                    ControlError::PauseLimit => "pause_limit",
+                    ControlError::VerdictConflict => "verdict_conflict",
                     ControlError::FeatureDisabled(_) => "feature_disabled",
                     ControlError::RoomEnded => "room_ended",
                     ControlError::SeatOpen => "seat_open",
@@ -63,13 +81,13 @@ impl From<ApiError> for HttpError {
             ApiError::Unavailable { reason, retry_after_s } => {
                 let code = match reason {
                     UnavailableReason::AtCapacity | UnavailableReason::NotAcceptingRooms => "at_capacity",
-                    UnavailableReason::TooFewServers => "too_few_servers",
-                    UnavailableReason::Timeout => "timeout",
+                    UnavailableReason::TooFewServers | UnavailableReason::Registry(RequestError::NotJoined) => {
+                        "too_few_servers"
+                    }
+                    UnavailableReason::Timeout | UnavailableReason::PausedRoom { .. } => "timeout",
                     UnavailableReason::TooManyRequests => "too_many_requests",
                     UnavailableReason::DuplicateServerId => "duplicate_server_id",
-                    UnavailableReason::UnreachableServer
-                    | UnavailableReason::FailedServers { .. }
-                    | UnavailableReason::MissingMajority { .. } => "unreachable_server",
+                    UnavailableReason::UnreachableServer | UnavailableReason::Registry(_) => "unreachable_server",
                 };
                 Self::from_unavailable(code, reason, *retry_after_s)
             }

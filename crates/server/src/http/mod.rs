@@ -1,48 +1,52 @@
 //! The HTTP API: routes, authentication, and the endpoints for monitoring.
 
+mod access;
+mod archived;
 mod connections;
 mod controls;
 mod error;
+mod namespaces;
+mod openapi;
+mod operator;
 mod pages;
 mod request;
 mod rooms;
+mod routes;
+mod segments;
+mod servers;
+mod supervision;
 
-use std::net::SocketAddr;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use axum::extract::{DefaultBodyLimit, Request, State};
-use axum::http::{StatusCode, header};
-use axum::middleware::{self, Next};
-use axum::response::{IntoResponse, Response};
-use axum::routing::{get, post};
-use axum::{Extension, Router};
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::middleware;
+use axum::response::IntoResponse;
+use axum::routing::get;
 use framelog_node::ReadinessError;
-use subtle::ConstantTimeEq;
 
 pub(crate) use self::connections::{MAX_CONNECTION_COUNT, serve_connections};
 use self::error::HttpError;
-use crate::Secret;
+use crate::api_keys::Scope;
+use crate::bucket::Bucket;
+use crate::credentials::CredentialStore;
+use crate::lifecycle::Lifecycle;
 use crate::metrics::{DiskMetrics, HttpMetrics, ThreadSnapshot, encode_metrics};
 use crate::thread_handle::ThreadHandle;
 
 const MAX_BODY_BYTES: usize = 16 << 10;
-const OPENAPI_DOCUMENT: &str = include_str!("../../openapi.json");
-
-/// Who sent an authenticated request, for the log.
-#[derive(Clone, Copy)]
-struct Caller {
-    address: SocketAddr,
-    /// The position of its key in `--api-key`.
-    api_key_index: usize,
-}
 
 struct ApiState {
     threads: Vec<ThreadHandle>,
-    api_keys: Vec<Secret>,
+    credentials: Arc<CredentialStore>,
     request_count: AtomicUsize,
     metrics: HttpMetrics,
     disk_metrics: DiskMetrics,
+    lifecycle: Arc<Lifecycle>,
+    bucket: Option<Bucket>,
+    segments: segments::SegmentService,
 }
 
 impl ApiState {
@@ -91,33 +95,39 @@ async fn request_snapshot(thread_index: usize, thread: &ThreadHandle) -> Result<
     Ok(snapshot)
 }
 
-pub(crate) fn build_router(threads: Vec<ThreadHandle>, api_keys: Vec<Secret>, disk_metrics: DiskMetrics) -> Router {
+pub(crate) fn build_router(
+    threads: Vec<ThreadHandle>,
+    credentials: Arc<CredentialStore>,
+    disk_metrics: DiskMetrics,
+    lifecycle: Arc<Lifecycle>,
+    bucket: Option<Bucket>,
+) -> Router {
     let state = Arc::new(ApiState {
         threads,
-        api_keys,
+        credentials,
         request_count: AtomicUsize::new(0),
         metrics: HttpMetrics::default(),
         disk_metrics,
+        lifecycle,
+        bucket,
+        segments: Default::default(),
     });
-    Router::new()
-        .route("/v1/rooms", post(rooms::create_room).get(pages::list_rooms))
-        .route("/v1/rooms/{room_id}", get(rooms::inspect_room))
-        .route("/v1/rooms/{room_id}/end", post(rooms::end_room))
-        .route("/v1/rooms/{room_id}/spectator-tokens", post(rooms::create_spectator_token))
-        .route("/v1/rooms/{room_id}/commands", post(controls::send_command))
-        .route("/v1/rooms/{room_id}/seats/{seat}/kick", post(controls::kick_seat))
-        .route("/v1/rooms/{room_id}/seats/{seat}/tokens", post(controls::create_seat_token))
-        .route("/v1/rooms/{room_id}/result", get(rooms::get_result))
-        .route("/v1/rooms/{room_id}/replay", get(rooms::download_replay))
-        .route("/v1/rooms/{room_id}/partial-replay", get(rooms::download_partial_replay))
-        .route("/v1/results/read", post(pages::read_results).layer(DefaultBodyLimit::max(pages::MAX_FEED_BODY_BYTES)))
-        .route("/v1/status", get(rooms::get_status))
-        .route_layer(middleware::from_fn(request::refuse_unused_parameters))
-        .route_layer(middleware::from_fn_with_state(state.clone(), authenticate_and_count))
-        .route("/healthz", get(check_health))
-        .route("/readyz", get(check_readiness))
-        .route("/metrics", get(get_metrics))
-        .route("/openapi.json", get(async || ([(header::CONTENT_TYPE, "application/json")], OPENAPI_DOCUMENT)))
+    let mut api = openapi::Endpoints::new();
+    routes::add_feed_endpoint(&mut api);
+    api.map_router(|router| router.route_layer(DefaultBodyLimit::max(pages::MAX_FEED_BODY_BYTES)));
+    routes::add_room_endpoints(&mut api);
+    routes::add_operator_endpoints(&mut api);
+    api.map_router(|router| {
+        router
+            .route_layer(middleware::from_fn(request::refuse_unused_parameters))
+            .route_layer(middleware::from_fn_with_state(state.clone(), access::authorize_request))
+    });
+    routes::add_segment_endpoint(&mut api);
+    routes::add_monitoring_endpoints(&mut api);
+    let (router, document) = api.finish();
+    let document = ([(header::CONTENT_TYPE, "application/json")], axum::body::Bytes::from(document));
+    router
+        .route("/openapi.json", get(document))
         .fallback(async || HttpError::new(StatusCode::NOT_FOUND, "unknown_path", "no such path; see /openapi.json"))
         .method_not_allowed_fallback(async || {
             HttpError::new(
@@ -128,29 +138,6 @@ pub(crate) fn build_router(threads: Vec<ThreadHandle>, api_keys: Vec<Secret>, di
         })
         .layer(DefaultBodyLimit::max(MAX_BODY_BYTES))
         .with_state(state)
-}
-
-async fn authenticate_and_count(
-    State(state): State<Arc<ApiState>>,
-    Extension(address): Extension<SocketAddr>,
-    mut request: Request,
-    next: Next,
-) -> Response {
-    let credentials =
-        request.headers().get(header::AUTHORIZATION).and_then(|value| value.as_bytes().split_at_checked(7));
-    let api_key_index =
-        credentials.filter(|(scheme, _)| scheme.eq_ignore_ascii_case(b"bearer ")).and_then(|(_, key)| {
-            state.api_keys.iter().position(|known| known.get_text().as_bytes().ct_eq(key.trim_ascii()).into())
-        });
-    let response = if let Some(api_key_index) = api_key_index {
-        request.extensions_mut().insert(Caller { address, api_key_index });
-        next.run(request).await
-    } else {
-        let message = "the Authorization header must be `Bearer` followed by the server's API key";
-        HttpError::new(StatusCode::UNAUTHORIZED, "unauthorized", message).into_response()
-    };
-    state.metrics.count_response(response.status().as_u16());
-    response
 }
 
 async fn check_health(State(state): State<Arc<ApiState>>) -> Result<&'static str, HttpError> {
@@ -165,8 +152,14 @@ async fn check_readiness(State(state): State<Arc<ApiState>>) -> Result<&'static 
     state.check_readiness().await.map(|()| "ready\n")
 }
 
-async fn get_metrics(State(state): State<Arc<ApiState>>) -> Result<impl IntoResponse, HttpError> {
-    let text = encode_metrics(state.collect_snapshots().await?, &state.metrics, &state.disk_metrics);
+async fn get_metrics(State(state): State<Arc<ApiState>>, headers: HeaderMap) -> Result<impl IntoResponse, HttpError> {
+    let credentials = state.credentials.get_current();
+    // An API with TLS has no proxy in front of it that could keep this path private.
+    if credentials.api_certificate.is_some() {
+        access::check_scope(access::find_api_key(&credentials, &headers)?, Scope::Monitor)?;
+    }
+    let text =
+        encode_metrics(state.collect_snapshots().await?, &state.metrics, &state.disk_metrics, &state.credentials);
     Ok(([(header::CONTENT_TYPE, "application/openmetrics-text; version=1.0.0; charset=utf-8")], text))
 }
 
@@ -175,6 +168,7 @@ mod tests {
     use framelog_cluster::ApiRequest;
 
     use super::*;
+    use crate::credentials::create_test_store;
     use crate::thread_handle::Command;
 
     #[tokio::test]
@@ -184,10 +178,13 @@ mod tests {
         drop(drained_commands);
         let state = Arc::new(ApiState {
             threads: vec![drained_thread, thread],
-            api_keys: Vec::new(),
+            credentials: Arc::new(create_test_store()),
             request_count: AtomicUsize::new(0),
             metrics: HttpMetrics::default(),
             disk_metrics: DiskMetrics::default(),
+            lifecycle: Arc::new(Lifecycle::new(framelog_protocol::ServerId(1), Default::default())),
+            bucket: None,
+            segments: Default::default(),
         });
         assert!(check_health(State(state.clone())).await.is_err(), "thread 1 is stuck");
         let event_loop = tokio::spawn(async move {
@@ -197,6 +194,7 @@ mod tests {
                     Command::TakeSnapshot(sender) => {
                         let (node, event_loop, wal) = Default::default();
                         _ = sender.send(ThreadSnapshot {
+                            registry: None,
                             readiness: Ok(()),
                             is_overloaded: false,
                             drain_blocker: None,
@@ -212,7 +210,12 @@ mod tests {
         });
         assert!(check_health(State(state.clone())).await.is_ok());
         assert!(check_readiness(State(state.clone())).await.is_err());
-        let text = encode_metrics(state.collect_snapshots().await.ok().unwrap(), &state.metrics, &state.disk_metrics);
+        let text = encode_metrics(
+            state.collect_snapshots().await.ok().unwrap(),
+            &state.metrics,
+            &state.disk_metrics,
+            &state.credentials,
+        );
         assert!(text.contains("framelog_ready{thread=\"1\"}") && !text.contains("thread=\"0\""), "{text}");
         for _ in 0..2 {
             state.choose_thread().call_api(ApiRequest::GetStatus).await;

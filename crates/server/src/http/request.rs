@@ -95,12 +95,7 @@ pub(super) fn decode_body_with_limit<T: DeserializeOwned>(
     body: Result<Bytes, BytesRejection>,
     max_bytes: usize,
 ) -> Result<T, HttpError> {
-    let body = body.map_err(|rejection| match rejection.status() {
-        status @ StatusCode::PAYLOAD_TOO_LARGE => {
-            HttpError::new(status, "body_too_large", format!("the request body exceeds {max_bytes} bytes"))
-        }
-        status => HttpError::new(status, "invalid_request", rejection.body_text()),
-    })?;
+    let body = body.map_err(|rejection| convert_body_rejection(rejection, max_bytes))?;
     let body = body.strip_prefix("\u{feff}".as_bytes()).unwrap_or(&body).trim_ascii();
     let mut parser = serde_json::Deserializer::from_slice(if body.is_empty() { b"{}" } else { body });
     let fields = parser.deserialize_map(FieldCollector).and_then(|fields| parser.end().map(|()| fields));
@@ -110,6 +105,15 @@ pub(super) fn decode_body_with_limit<T: DeserializeOwned>(
     })?;
     fields.iter_mut().for_each(|(_, value)| convert_whole_numbers(value));
     serde_path_to_error::deserialize(MapDeserializer::new(fields.into_iter())).map_err(convert_field_error)
+}
+
+pub(super) fn convert_body_rejection(rejection: BytesRejection, max_bytes: usize) -> HttpError {
+    match rejection.status() {
+        status @ StatusCode::PAYLOAD_TOO_LARGE => {
+            HttpError::new(status, "body_too_large", format!("the request body exceeds {max_bytes} bytes"))
+        }
+        status => HttpError::new(status, "invalid_request", rejection.body_text()),
+    }
 }
 
 fn convert_field_error(error: serde_path_to_error::Error<impl fmt::Display>) -> HttpError {

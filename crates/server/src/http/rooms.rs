@@ -11,13 +11,17 @@ use axum::response::{IntoResponse, Response};
 use axum::{Extension, Json};
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
 use framelog_protocol::{LeaderPreference, RoomId, RoomSettings, SeatSet, ServerId, Zone};
+use serde_json::Value;
 
+use super::ApiState;
+use super::archived::{RoomPart, find_room_part, open_exported_replay};
 use super::error::HttpError;
+use super::namespaces::KeyNamespace;
 use super::request::{NoFields, decode_body, parse_idempotency_key};
-use super::{ApiState, Caller};
+use super::segments::issue_segment_path;
+use super::servers::describe_servers;
 use crate::api::{
-    CreateRoomRequest, CreateRoomResponse, ResultResponse, RoomResponse, SpectatorTokenRequest, SpectatorTokenResponse,
-    StatusResponse,
+    CreateRoomRequest, CreateRoomResponse, RoomResponse, SpectatorTokenRequest, SpectatorTokenResponse, StatusResponse,
 };
 
 pub(super) type RoomPath = Result<Path<String>, PathRejection>;
@@ -68,6 +72,7 @@ fn parse_leader_preference(request: &CreateRoomRequest) -> Result<Option<LeaderP
 
 pub(super) async fn create_room(
     State(state): State<Arc<ApiState>>,
+    Extension(namespace): Extension<KeyNamespace>,
     headers: HeaderMap,
     body: Result<Bytes, BytesRejection>,
 ) -> Result<impl IntoResponse, HttpError> {
@@ -92,8 +97,9 @@ pub(super) async fn create_room(
         idempotency_key,
         leader_preference,
         metadata: request.metadata,
+        players: request.players,
     };
-    match state.choose_thread().call_api(request).await {
+    match state.choose_thread().call_api(namespace.wrap_request(request)).await {
         ApiResponse::Created(room) => {
             let location = [(header::LOCATION, format!("/v1/rooms/{}", room.room_id))];
             Ok((StatusCode::CREATED, location, Json(CreateRoomResponse::from(room))))
@@ -109,29 +115,34 @@ pub(super) async fn request_room(state: &ApiState, request: ApiRequest) -> Resul
     }
 }
 
-pub(super) async fn inspect_room(
-    State(state): State<Arc<ApiState>>,
-    path: RoomPath,
-) -> Result<Json<RoomResponse>, HttpError> {
-    request_room(&state, ApiRequest::InspectRoom { room_id: parse_room_id(path)? }).await
+async fn inspect_room_part(state: &ApiState, path: RoomPath, part: RoomPart) -> Result<Json<Value>, HttpError> {
+    let room_id = parse_room_id(path)?;
+    find_room_part(state, room_id, ApiRequest::InspectRoom { room_id }, part).await.map(Json)
+}
+
+pub(super) async fn inspect_room(State(state): State<Arc<ApiState>>, path: RoomPath) -> Result<Json<Value>, HttpError> {
+    inspect_room_part(&state, path, RoomPart::Room).await
 }
 
 pub(super) async fn end_room(
     State(state): State<Arc<ApiState>>,
-    Extension(caller): Extension<Caller>,
     path: RoomPath,
     body: Result<Bytes, BytesRejection>,
 ) -> Result<Response, HttpError> {
     let (room_id, NoFields {}) = (parse_room_id(path)?, decode_body(body)?);
-    let response = request_room(&state, ApiRequest::EndRoom { room_id }).await.into_response();
-    let (status, api_key_index) = (response.status().as_u16(), caller.api_key_index);
-    tracing::info!(caller = %caller.address, api_key_index, %room_id, status, "API request to end a room");
+    let response = find_room_part(&state, room_id, ApiRequest::EndRoom { room_id }, RoomPart::Room)
+        .await
+        .map(Json)
+        .into_response();
     Ok(response)
 }
 
-pub(super) async fn get_result(state: State<Arc<ApiState>>, path: RoomPath) -> Result<Json<ResultResponse>, HttpError> {
-    let Json(room) = inspect_room(state, path).await?;
-    Ok(Json(room.result.ok_or(ApiError::RoomNotEnded)?))
+pub(super) async fn get_result(State(state): State<Arc<ApiState>>, path: RoomPath) -> Result<Json<Value>, HttpError> {
+    inspect_room_part(&state, path, RoomPart::Result).await
+}
+
+pub(super) async fn get_timeline(State(state): State<Arc<ApiState>>, path: RoomPath) -> Result<Json<Value>, HttpError> {
+    inspect_room_part(&state, path, RoomPart::Timeline).await
 }
 
 pub(super) async fn create_spectator_token(
@@ -141,7 +152,10 @@ pub(super) async fn create_spectator_token(
 ) -> Result<impl IntoResponse, HttpError> {
     let (room_id, SpectatorTokenRequest { delay_ms }) = (parse_room_id(path)?, decode_body(body)?);
     match state.choose_thread().call_api(ApiRequest::CreateSpectatorToken { room_id, delay_ms }).await {
-        ApiResponse::SpectatorToken(token) => Ok((StatusCode::CREATED, Json(SpectatorTokenResponse { token }))),
+        ApiResponse::SpectatorToken(token) => {
+            let segment_path = issue_segment_path(&state, room_id, delay_ms);
+            Ok((StatusCode::CREATED, Json(SpectatorTokenResponse { token, segment_path })))
+        }
         response => Err(convert_to_error(response)),
     }
 }
@@ -150,29 +164,43 @@ pub(super) async fn create_spectator_token(
 const REPLAY_STALL_TIMEOUT: Duration = Duration::from_secs(30);
 const REPLAY_RETRY_DELAY: Duration = Duration::from_millis(100);
 
-pub(super) async fn download_replay(
-    State(state): State<Arc<ApiState>>,
-    path: RoomPath,
-) -> Result<impl IntoResponse, HttpError> {
-    stream_replay(state, path, "replay", |room_id, offset| ApiRequest::ReadReplay { room_id, offset }).await
+pub(super) async fn download_replay(State(state): State<Arc<ApiState>>, path: RoomPath) -> Result<Response, HttpError> {
+    let (room_id, start) = (parse_room_id(path)?, tokio::time::Instant::now());
+    let replay =
+        match stream_replay(state.clone(), room_id, |room_id, offset| ApiRequest::ReadReplay { room_id, offset }).await
+        {
+            Err(error) => open_exported_replay(&state, start, room_id, error).await?,
+            Ok(replay) => replay,
+        };
+    Ok(build_download(format!("{room_id}.replay"), replay))
 }
 
 pub(super) async fn download_partial_replay(
     State(state): State<Arc<ApiState>>,
     path: RoomPath,
-) -> Result<impl IntoResponse, HttpError> {
-    stream_replay(state, path, "partial.replay", |room_id, offset| ApiRequest::ReadPartialReplay { room_id, offset })
-        .await
+) -> Result<Response, HttpError> {
+    let room_id = parse_room_id(path)?;
+    let replay =
+        stream_replay(state, room_id, |room_id, offset| ApiRequest::ReadPartialReplay { room_id, offset }).await?;
+    Ok(build_download(format!("{room_id}.partial.replay"), replay))
+}
+
+fn build_download(file_name: String, (total_bytes, body): (u64, Body)) -> Response {
+    let headers = [
+        (header::CONTENT_TYPE, "application/octet-stream".to_owned()),
+        (header::CONTENT_LENGTH, total_bytes.to_string()),
+        (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{file_name}\"")),
+    ];
+    (headers, body).into_response()
 }
 
 /// Streams a replay chunk by chunk, so that a download holds little memory and goes at the caller's pace.
 async fn stream_replay(
     state: Arc<ApiState>,
-    path: RoomPath,
-    extension: &'static str,
+    room_id: RoomId,
     build_request: fn(RoomId, u64) -> ApiRequest,
-) -> Result<impl IntoResponse, HttpError> {
-    let (room_id, thread) = (parse_room_id(path)?, state.choose_thread().clone());
+) -> Result<(u64, Body), HttpError> {
+    let thread = state.choose_thread().clone();
     let read_chunk = move |offset| {
         let (state, thread) = (state.clone(), thread.clone());
         async move {
@@ -204,19 +232,15 @@ async fn stream_replay(
             Ok::<_, HttpError>((!chunk.is_empty()).then_some((chunk, (next_offset, None))))
         }
     });
-    let headers = [
-        (header::CONTENT_TYPE, "application/octet-stream".to_owned()),
-        (header::CONTENT_LENGTH, total_bytes.to_string()),
-        (header::CONTENT_DISPOSITION, format!("attachment; filename=\"{room_id}.{extension}\"")),
-    ];
-    Ok((headers, Body::from_stream(chunks)))
+    Ok((total_bytes, Body::from_stream(chunks)))
 }
 
 pub(super) async fn get_status(State(state): State<Arc<ApiState>>) -> Result<Json<StatusResponse>, HttpError> {
-    match state.find_running_thread(0).call_api(ApiRequest::GetStatus).await {
-        ApiResponse::Status(status) => {
-            Ok(Json(StatusResponse { is_ready: state.check_readiness().await.is_ok(), ..(*status).into() }))
+    match tokio::join!(state.find_running_thread(0).call_api(ApiRequest::GetStatus), describe_servers(&state)) {
+        (ApiResponse::Status(status), servers) => {
+            let (servers, is_ready) = (servers?.servers, state.check_readiness().await.is_ok());
+            Ok(Json(StatusResponse { is_ready, servers, ..(*status).into() }))
         }
-        response => Err(convert_to_error(response)),
+        (response, _) => Err(convert_to_error(response)),
     }
 }

@@ -12,8 +12,8 @@ use tempfile::TempDir;
 use super::*;
 use crate::wal_writer::create_wal_channel;
 
-const VERIFIED: DiskProof = DiskProof { verified_boot_count: 2, is_outdated: false };
-const OUTDATED: DiskProof = DiskProof { verified_boot_count: 1, is_outdated: true };
+const VERIFIED: DiskProof = DiskProof { verified_boot_count: 2, ..DiskProof::UNVERIFIED };
+const OUTDATED: DiskProof = DiskProof { is_outdated: true, ..DiskProof::UNVERIFIED };
 
 fn create_memory_directory() -> TempDir {
     tempfile::tempdir_in(DEFAULT_DIRECTORY).unwrap()
@@ -108,6 +108,22 @@ fn old_markers_are_deleted_unless_their_server_runs() {
 }
 
 #[test]
+fn an_outdated_disk_does_not_start_without_a_marker() {
+    let memory = create_memory_directory();
+    let directory = MarkerDirectory { name_prefix: "too-long".repeat(40), ..open_directory(&memory) };
+    let create_log = |last_sequence| RestoredLog {
+        id: LogId(0),
+        boot_ids: vec![],
+        new_boot_id: BootId(7),
+        first_sequence: 1,
+        last_sequence,
+    };
+    assert!(directory.start_boot(&[create_log(0)]).unwrap().0.is_none());
+    let error = directory.start_boot(&[create_log(5)]).unwrap_err();
+    assert!(error.to_string().starts_with("the disk is outdated, and no marker"), "{error}");
+}
+
+#[test]
 fn a_configured_directory_outside_tmpfs_is_refused() {
     let error = MarkerDirectory::open(Some("/proc/framelog".as_ref()), ServerId(1)).unwrap_err();
     assert_eq!(format!("{error:#}"), "cannot use --marker-directory /proc/framelog: it is not on a tmpfs file system");
@@ -125,7 +141,7 @@ fn no_batch_is_reported_as_durable_before_the_marker_names_it() {
         let wal = SharedWal::open(file_system, "/wal".as_ref(), 4096, |_| Ok::<_, Infallible>(())).unwrap().0;
         let (mut handles, writer) = create_wal_channel(std::iter::once(Arc::new(Notifier::new().unwrap())));
         handles[0].submit_batch(0, 0, |_| Some(1));
-        let writer = std::thread::spawn(|| writer.write_batches(wal, Some(marker_file)));
+        let writer = std::thread::spawn(|| writer.write_batches(wal, Some(&std::sync::Mutex::new(marker_file))));
         while !writer.is_finished() && !handles[0].has_unreported_sync() {
             std::thread::yield_now();
         }

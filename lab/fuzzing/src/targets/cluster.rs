@@ -2,8 +2,8 @@
 
 use framelog_cluster::ApiRequest;
 use framelog_protocol::{
-    ChecksumBatch, InputRuns, MAX_MESSAGE_BYTES, MAX_PEER_MESSAGE_BYTES, PeerHeader, PeerOpener, PeerSealer, Upstream,
-    Witness,
+    ChecksumBatch, InputRuns, MAX_MESSAGE_BYTES, MAX_PEER_MESSAGE_BYTES, PeerHeader, PeerOpener, PeerSealer,
+    PrefixReport, Upstream,
 };
 
 use super::script::{read_steps, write_step};
@@ -52,7 +52,11 @@ pub(super) fn build_upstream_messages() -> Vec<Vec<u8>> {
         request,
         Upstream { is_playing: true, acknowledged_length: 8, wait_tolerance_2ms: 20, inputs, checksums, ..request },
         Upstream { wants_relay: true, replica_list_version: 3, inputs, checksums, ..request },
-        Upstream { witness: Some(Witness { nonce: 1 << 32, length: 1, hash: 1 }), path_response: Some(1), ..request },
+        Upstream {
+            prefix_report: Some(PrefixReport { nonce: 1 << 32, length: 1, hash: 1 }),
+            path_response: Some(1),
+            ..request
+        },
         Upstream { is_leaving: true, ..request },
     ];
     messages.iter().map(encode_upstream).collect()

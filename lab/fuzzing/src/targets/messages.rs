@@ -2,8 +2,8 @@
 
 use framelog_protocol::{
     Channel, ConnectionId, DatagramQueue, Downstream, Entry, EntrySpan, Grant, Hello, HelloReply, INITIAL_CHAIN_HASH,
-    MAX_MESSAGE_BYTES, PeerHeader, PeerOpener, ReplicaList, ReplicaRole, RoomId, SeatSet, SessionId, Timing, Token,
-    Upstream, Writer, extend_chain_hash, split_entries,
+    MAX_MESSAGE_BYTES, PeerHeader, PeerOpener, ReplicaList, ReplicaRole, RoomId, SeatSet, SessionId, StreamBuffer,
+    Timing, Token, Upstream, Writer, extend_chain_hash, split_entries,
 };
 
 use super::cluster::build_upstream_messages;
@@ -33,7 +33,7 @@ pub fn fuzz_packet(input: &[u8]) {
             assert!(run_count <= runs.bytes.len());
         }
     }
-    if let Ok(message) = Downstream::decode(input) {
+    if let Ok(message) = Downstream::decode_any_form(input, 0, &mut StreamBuffer::new()) {
         assert_eq!(Downstream::decode(&encode_downstream(&message)), Ok(message));
     }
     if let Ok(entry) = Entry::decode(input) {

@@ -2,7 +2,7 @@
 //!
 //! A client has four events a frame, milliseconds apart, so each finds its state cold and follows dozens of pointers,
 //! one cache miss at a time. Here a batch of events takes one pass for each level of pointers, and the misses of a pass
-//! overlap. See journal/load-generator.md.
+//! overlap. See journal/testing/load-generator.md.
 
 use super::Population;
 use crate::SocketId;

@@ -3,19 +3,17 @@
 #[cfg(test)]
 mod tests;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crate::record::{
-    Behavior, ClientRecord, FaultRecord, Outcome, Record, RoomRecord, SCRIPTED_SEAT, TICK_HZ, advance_state,
+    Behavior, ClientRecord, FaultRecord, FeedRecord, Outcome, Record, RoomRecord, SCRIPTED_SEAT, TICK_HZ, advance_state,
 };
 
 const MAX_STALL_MS: u64 = 300;
 const MAX_SEATED_ABSENCE_MS: u64 = 19_500;
 const MIN_REFUSED_ABSENCE_MS: u64 = 21_000;
 const MAX_CREATION_MS: u64 = 1000;
-/// The guarantees exclude keyed creations for this long if a server is down while restarted ones catch up.
-const MAX_KEY_OUTAGE_MS: u64 = 15_000;
 const MAX_RESPONSE_MS: u64 = 5000;
 const PREDICTION_WINDOW_FRAMES: u32 = 30;
 // The promises give no figures for the following limits.
@@ -58,11 +56,17 @@ pub fn check_record(record: &Record) -> Report {
         checker.check_agreement();
         checker.check_calls();
         checker.check_results();
+        checker.check_feed(&record.feed);
         for client in &room.clients {
             checker.check_frames(client);
             checker.check_outcome(client);
             checker.check_progress(client);
         }
+    }
+    if record.feed.has_gap || !record.feed.lost_room_ids.is_empty() {
+        report
+            .violations
+            .push(("feed", format!("the feed has a gap, and lost_rooms = {:?}", record.feed.lost_room_ids)));
     }
     let Totals { due_input_count, missed_input_count, .. } = report.totals;
     if missed_input_count * 100 > due_input_count * MAX_CASE_MISSED_PERCENT {
@@ -238,19 +242,14 @@ impl RoomChecker<'_> {
 
     fn check_calls(&mut self) {
         require!(self, "P20", self.room.room_ids.len() == 1, "the idempotency key must create exactly one room");
-        let (mut is_created, restarts_ms) = (false, &self.faults.partial_restarts_ms);
+        let mut is_created = false;
         for call in &self.room.calls {
             require!(self, "P31", call.status != Some(404), "{call:?}");
             require!(self, "api", matches!(call.status, None | Some(200 | 201 | 404 | 409 | 503)), "{call:?}");
             let duration_ms = self.count_running_ms(call.time_ms.clone());
             if call.is_server_healthy {
                 require!(self, "api", call.status.is_some() && duration_ms <= MAX_RESPONSE_MS, "{call:?}");
-                let is_excused = |time_ms| {
-                    self.is_paused(time_ms)
-                        || restarts_ms
-                            .iter()
-                            .any(|start_ms| (*start_ms..start_ms + MAX_KEY_OUTAGE_MS).contains(&time_ms))
-                };
+                let is_excused = |time_ms| self.is_paused(time_ms);
                 if !is_created && !call.time_ms.clone().chain([call.time_ms.end]).any(is_excused) {
                     require!(self, "P35", call.status == Some(201) && duration_ms <= MAX_CREATION_MS, "{call:?}");
                 }
@@ -268,6 +267,13 @@ impl RoomChecker<'_> {
         }
     }
 
+    fn check_feed(&mut self, feed: &FeedRecord) {
+        for room_id in &self.room.room_ids {
+            let results = feed.results.get(room_id);
+            require!(self, "feed", results == Some(&self.room.results), "the feed has the results {results:?}");
+        }
+    }
+
     fn check_results(&mut self) {
         let RoomRecord { results, clients, is_retained, frame_limit, .. } = self.room;
         require!(
@@ -282,12 +288,14 @@ impl RoomChecker<'_> {
             let names_no_seat = result.differing_seats.is_empty() && result.silent_seats.is_empty();
             let is_agreed = names_no_seat && result.last_agreed_frame.is_some();
             require!(self, "P30", (result.checksum_agreement == "agreed") == is_agreed, "inconsistent {result:?}");
+            let mut correct_seats = BTreeSet::new();
             for client in clients.iter().filter(|client| client.outcome == Outcome::Ended) {
                 let Some(seat) = client.seat else { continue };
                 let is_correct = client.last_frame_checksum == client.frames.last().map(|confirmed| confirmed.state);
                 let is_differing = result.differing_seats.contains(&seat);
                 let is_named = is_differing || result.silent_seats.contains(&seat);
                 require!(self, "P30", is_correct || is_named, "seat {seat} is not named in {result:?}");
+                correct_seats.extend((!is_named).then_some(seat));
                 // With two silent seats, one correct and one wrong checksum are a tie, which names both.
                 let is_tie = result.silent_seats.len() == 2 && result.differing_seats.contains(&SCRIPTED_SEAT);
                 require!(
@@ -297,6 +305,9 @@ impl RoomChecker<'_> {
                     "seat {seat} is wrongly named in {result:?}"
                 );
             }
+            let is_compared =
+                correct_seats.len() < 2 || result.checksum_agreement != "unreported" || !result.silent_seats.is_empty();
+            require!(self, "P30", is_compared, "seats {correct_seats:?} were not compared in {result:?}");
         }
     }
 }

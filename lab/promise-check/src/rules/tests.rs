@@ -48,7 +48,8 @@ fn create_record(first_missed_frame: u32) -> Record {
         clients,
         ..Default::default()
     };
-    Record { rooms: vec![room], ..Default::default() }
+    let feed = FeedRecord { results: [("a".into(), room.results.clone())].into(), ..Default::default() };
+    Record { rooms: vec![room], feed, ..Default::default() }
 }
 
 fn assert_violation(promise: &str, expected_text: &str, plant: impl FnOnce(&mut RoomRecord, &mut FaultRecord)) {
@@ -136,6 +137,11 @@ fn planted_api_violations_are_found() {
     assert_violation("P30", "not named", |room, _| room.clients[0].last_frame_checksum = Some(1));
     assert_violation("P30", "inconsistent", |room, _| add_edited_result(room, |result| result.silent_seats.push(0)));
     assert_violation("P30", "wrongly", |room, _| add_edited_result(room, |result| result.differing_seats.push(0)));
+    assert_violation("P30", "not compared", |room, _| {
+        add_edited_result(room, |result| {
+            (result.last_agreed_frame, result.checksum_agreement) = (None, "unreported".into());
+        })
+    });
     assert_violation("P31", "404", |room, _| room.calls[1].status = Some(404));
     assert_violation("P31", "not served", |room, _| room.is_retained = false);
     assert_violation("P31", "changed", |room, _| add_edited_result(room, |result| result.history_hash.push('0')));
@@ -144,4 +150,19 @@ fn planted_api_violations_are_found() {
     assert_violation("api", "500", |room, _| room.calls[1].status = Some(500));
     assert_violation("api", "5001", |room, _| room.calls[1].time_ms = 0..5001);
     assert_violation("operations", "exited", |_, faults| faults.server_errors.push("server 1 exited".into()));
+}
+
+#[test]
+fn planted_feed_violations_are_found() {
+    let plants: [fn(&mut FeedRecord); 4] = [
+        |feed| feed.results.clear(),
+        |feed| feed.results.values_mut().for_each(|results| _ = results.insert(MatchResult::default())),
+        |feed| feed.has_gap = true,
+        |feed| _ = feed.lost_room_ids.insert("a".into()),
+    ];
+    for plant in plants {
+        let mut record = create_record(FRAME_COUNT);
+        plant(&mut record.feed);
+        assert_eq!(Vec::from_iter(check_record(&record).violations.iter().map(|violation| violation.0)), ["feed"]);
+    }
 }

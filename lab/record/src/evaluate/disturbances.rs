@@ -115,7 +115,10 @@ impl DisturbanceMeter<'_> {
         }
         if fault.is_affected {
             result.affected_stall_us.record(stall_us);
-            self.measure_recovery(start_us, result);
+            self.measure_recovery(start_us, start_us, &mut result.recovery_us);
+            if fault.record.expect == Expectation::Degraded {
+                self.measure_recovery(start_us, fault.record.get_time().end_us, &mut result.latency_recovery_us);
+            }
         }
     }
 
@@ -139,8 +142,12 @@ impl DisturbanceMeter<'_> {
             };
             let roommates = || self.room.iter_measured_players().filter(|player| !is_selected(player));
             if let Some(stall_us) = self.find_longest_gap(roommates(), window, |_| false) {
-                result.roommate_stall_us.record(stall_us);
-                record_latencies(roommates(), window, get_or_insert(&mut result.roommate_latency_us, instant_index));
+                result.other_player_stall_us.record(stall_us);
+                record_latencies(
+                    roommates(),
+                    window,
+                    get_or_insert(&mut result.other_player_latency_us, instant_index),
+                );
             }
         }
     }
@@ -170,10 +177,11 @@ impl DisturbanceMeter<'_> {
         players.filter(|player| player.online.iter().any(|online| online.overlaps(window))).map(get_longest_gap).max()
     }
 
+    /// Records how long after `start_us` each player's latency is that before `fault_us` again.
     /// Deferred frames raise the baseline of all frames by a tick, so those with a roommate's change also have their own.
-    fn measure_recovery(&self, start_us: u64, result: &mut DisturbanceResult) {
-        let Some(limit_us) = self.find_latency_limit_us(start_us, |player| &player.latencies) else { return };
-        let change_limit_us = self.find_latency_limit_us(start_us, |player| &player.change_latencies);
+    fn measure_recovery(&self, fault_us: u64, start_us: u64, recovery_us: &mut Histogram) {
+        let Some(limit_us) = self.find_latency_limit_us(fault_us, |player| &player.latencies) else { return };
+        let change_limit_us = self.find_latency_limit_us(fault_us, |player| &player.change_latencies);
         for player in self.room.iter_measured_players() {
             let find_recovery_us = |latencies: &LatencySeries, limit_us: u64| {
                 let mut recovered_us = start_us;
@@ -188,7 +196,7 @@ impl DisturbanceMeter<'_> {
                 recovered_us - start_us
             };
             let change_recovery_us = find_recovery_us(&player.change_latencies, change_limit_us.unwrap_or(limit_us));
-            result.recovery_us.record(find_recovery_us(&player.latencies, limit_us).max(change_recovery_us));
+            recovery_us.record(find_recovery_us(&player.latencies, limit_us).max(change_recovery_us));
         }
     }
 

@@ -19,6 +19,7 @@ const FAILOVER_LOOKBACK_US: u64 = 500_000;
 /// One stall or change of leader of one room.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Incident {
+    pub room_id: Option<u64>,
     pub start_us: u64,
     pub end_us: u64,
     /// The index of the server that led the room until then, if it had delivered a frame.
@@ -42,6 +43,9 @@ pub struct Incidents {
     pub stalls: Vec<Incident>,
     /// The changes of leader, except those away from a fault's target and those back to it or to the first leader.
     pub failovers: Vec<Incident>,
+    /// The longest gap of each room that had one over 100 ms, healthy or not, after the part that is no outage of that
+    /// client's own link.
+    pub gaps: Vec<(u64, Incident)>,
 }
 
 impl Incidents {
@@ -51,6 +55,7 @@ impl Incidents {
         self.delayed_room_count += other.delayed_room_count;
         self.stalls.extend(other.stalls);
         self.failovers.extend(other.failovers);
+        self.gaps.extend(other.gaps);
     }
 }
 
@@ -61,21 +66,20 @@ impl ShardRecord {
             let Some(play_time) = room.play_time.filter(|time| time.overlaps(plan.measured_time)) else { continue };
             let counted_time = play_time.intersect(plan.measured_time);
             let windows = RoomWindows::new(&plan, timeline, room);
+            let longest_gap = find_longest_stall(room, play_time, &[]);
+            incidents
+                .gaps
+                .extend(longest_gap.map(|(duration_us, gap)| (duration_us, self.describe_gap(timeline, room, gap))));
             let is_hit = windows.faults.iter().any(|fault| fault.is_affected || fault.allows_pause())
                 || windows.events.iter().any(|event| event.is_affected);
             if !is_hit {
                 incidents.healthy_room_count += 1;
                 incidents.healthy_probe_room_count += u64::from(room.info.arrival.is_probe);
-                let describe_stall = |gap: Interval| {
-                    let runs = room.source_runs.iter().filter(|run| run.first.received_us <= gap.start_us);
-                    let source = runs.max_by_key(|run| run.last.received_us.min(gap.start_us)).map(|run| run.source);
-                    self.describe_incident(timeline, room, gap, source.and_then(|source| timeline.find_server(source)))
-                };
                 let outages = Vec::from_iter(
                     room.iter_measured_players().flat_map(|player| &player.stalls.uplink_outages).copied(),
                 );
                 match find_longest_stall(room, counted_time, &outages) {
-                    Some(gap) => incidents.stalls.push(describe_stall(gap)),
+                    Some((_, gap)) => incidents.stalls.push(self.describe_gap(timeline, room, gap)),
                     None => {
                         incidents.delayed_room_count += u64::from(find_longest_stall(room, counted_time, &[]).is_some())
                     }
@@ -92,6 +96,13 @@ impl ShardRecord {
         incidents
     }
 
+    /// Describes a time in which a client waited for the server that had last delivered a frame.
+    pub(super) fn describe_gap(&self, timeline: &Timeline, room: &RoomSummary, gap: Interval) -> Incident {
+        let runs = room.source_runs.iter().filter(|run| run.first.received_us <= gap.start_us);
+        let source = runs.max_by_key(|run| run.last.received_us.min(gap.start_us)).map(|run| run.source);
+        self.describe_incident(timeline, room, gap, source.and_then(|source| timeline.find_server(source)))
+    }
+
     fn describe_incident(
         &self,
         timeline: &Timeline,
@@ -106,6 +117,7 @@ impl ShardRecord {
             interval.start_us < contact_time.end_us && interval.end_us >= contact_time.start_us
         });
         Incident {
+            room_id: room.get_room_id(),
             start_us: time.start_us,
             end_us: time.end_us,
             leader_index,
@@ -119,12 +131,16 @@ impl ShardRecord {
     }
 }
 
-fn find_longest_stall(room: &RoomSummary, counted_time: Interval, excused_times: &[Interval]) -> Option<Interval> {
+fn find_longest_stall(
+    room: &RoomSummary,
+    counted_time: Interval,
+    excused_times: &[Interval],
+) -> Option<(u64, Interval)> {
     let stalls = room.iter_measured_players().flat_map(|player| &player.stalls.long);
     let stalls = stalls.filter(|stall| stall.gap.overlaps(counted_time));
     let (duration_us, gap) =
         stalls.map(|stall| (stall.get_duration_us(excused_times.iter().copied()), stall.gap)).max()?;
-    (duration_us > MIN_KEPT_STALL_US).then_some(gap)
+    (duration_us > MIN_KEPT_STALL_US).then_some((duration_us, gap))
 }
 
 fn is_change_expected(timeline: &Timeline, room: &RoomSummary, change_index: usize) -> bool {

@@ -15,7 +15,7 @@ const MUST_ACCEPT_US: u64 = 19_500_000;
 /// After a silence at least this long a client must be refused.
 const MUST_REFUSE_US: u64 = 21_000_000;
 /// A failover may stop the reconnect timer for as long as it may stall the room.
-const FAILOVER_ALLOWANCE_US: u64 = 300_000;
+const FAILOVER_MARGIN_US: u64 = 300_000;
 /// A probe, a handshake with a restarted replica and a request for entries, at 300 ms of round trip.
 const RECONNECT_US: u64 = 1_000_000;
 /// An ended room stays readable at least this long.
@@ -97,7 +97,7 @@ impl LivenessChecker<'_> {
     }
 
     /// Iterates over the other sessions of the client's seat whose claim can have taken effect during `time`.
-    fn iter_rival_sessions<'a>(
+    fn iter_competing_sessions<'a>(
         &'a self,
         client: &'a ClientSummary,
         time: Interval,
@@ -194,13 +194,13 @@ impl LivenessChecker<'_> {
         let outage_us = self.get_longest_outage_us(client);
         let is_superseded =
             |rival: &ClientSummary| matches!(rival.outcome, Some((_, Outcome::Refused(RefusalReason::Superseded))));
-        let rivals_until =
-            |end_us| self.iter_rival_sessions(client, Interval::new(client.get_last_confirmed_input_us(), end_us));
+        let competitors_until =
+            |end_us| self.iter_competing_sessions(client, Interval::new(client.get_last_confirmed_input_us(), end_us));
         // The session that took the seat may lose it to a later one.
-        let rivals = || rivals_until(u64::MAX).filter(|_| rivals_until(refused_us).next().is_some());
-        let has_winning_rival = rivals().any(|rival| !is_superseded(rival));
+        let rivals = || competitors_until(u64::MAX).filter(|_| competitors_until(refused_us).next().is_some());
+        let has_winning_competitor = rivals().any(|rival| !is_superseded(rival));
         // An app restart makes a third session, which can supersede the rival and then be superseded by nobody.
-        let has_restarted_rival = reason == RefusalReason::Superseded
+        let has_restarted_competitor = reason == RefusalReason::Superseded
             && rivals().any(|rival| rival.first_restart_us.is_some_and(|time_us| time_us <= refused_us));
         // A room can end before a join that the client's own link or a pause has held up.
         let wait = Interval::new(client.first_attempt_us, refused_us);
@@ -218,8 +218,8 @@ impl LivenessChecker<'_> {
                 || is_join_delayed
                 || self.has_match_preceded_tokens());
         if outage_us <= MUST_ACCEPT_US
-            && !has_winning_rival
-            && !has_restarted_rival
+            && !has_winning_competitor
+            && !has_restarted_competitor
             && !has_ended
             && !self.is_abort_allowed(client)
         {
@@ -245,14 +245,14 @@ impl LivenessChecker<'_> {
         };
         let failovers = self.windows.select_fault_windows(|fault| fault.record.expect == Expectation::Failover);
         let unreachable_times: Vec<_> = failovers
-            .map(|window| Interval::new(window.start_us, window.start_us + FAILOVER_ALLOWANCE_US))
+            .map(|window| Interval::new(window.start_us, window.start_us + FAILOVER_MARGIN_US))
             .chain(self.iter_excused_pauses())
             .chain(self.iter_unobserved_fault_times())
             .chain(self.room.stalls.iter().copied())
             .collect();
         for silence in &client.attempts.silences {
             let silence_us = silence.intersect(play_time).get_uncovered_us(unreachable_times.iter().copied());
-            if silence_us <= MUST_ACCEPT_US || self.iter_rival_sessions(client, *silence).next().is_some() {
+            if silence_us <= MUST_ACCEPT_US || self.iter_competing_sessions(client, *silence).next().is_some() {
                 continue;
             }
             let (returned_us, silence) = (silence.end_us, Seconds(silence_us));
@@ -291,7 +291,7 @@ impl LivenessChecker<'_> {
             && is_overdue
             && !has_stopped
             && matches!(client.outcome, None | Some((_, Outcome::Completed)))
-            && self.iter_rival_sessions(client, Interval::new(input_times.end_us, u64::MAX)).next().is_none()
+            && self.iter_competing_sessions(client, Interval::new(input_times.end_us, u64::MAX)).next().is_none()
             && self.get_longest_outage_us(client) <= MUST_ACCEPT_US
         {
             let time = Seconds(restored_us);

@@ -5,6 +5,7 @@ pub(crate) mod freezes;
 pub(crate) mod incidents;
 mod liveness;
 mod minority;
+pub(crate) mod phases;
 mod reachability;
 mod reference;
 pub(crate) mod result;
@@ -183,8 +184,8 @@ impl RoomEvaluator<'_> {
             // The change happened after the former leader's last frame, which is long ago if all clients were absent.
             let runs = self.room.source_runs.iter().filter(|run| run.source == former_leader);
             let run_times = runs.map(SourceRun::get_time).filter(|time| time.start_us < learned_us);
-            let heard_us = run_times.map(|time| time.end_us).fold(self.room.lifetime.start_us, u64::max);
-            let change_time = Interval::new(heard_us.min(learned_us), learned_us + 1);
+            let contact_time_us = run_times.map(|time| time.end_us).fold(self.room.lifetime.start_us, u64::max);
+            let change_time = Interval::new(contact_time_us.min(learned_us), learned_us + 1);
             let is_provoked = self.timeline.faults.iter().any(|fault| {
                 let end_us = fault.heal_us.unwrap_or(fault.start_us) + FAULT_AFTERMATH_US;
                 Interval::new(fault.start_us, end_us).overlaps(change_time)

@@ -112,6 +112,8 @@ pub(crate) struct DisturbanceResult {
     /// The long stalls of all clients of all rooms.
     pub client_stall_us: Histogram,
     pub recovery_us: Histogram,
+    /// The same from the heal of a `degraded` fault.
+    pub latency_recovery_us: Histogram,
     pub probe_ticks: TickCounts,
     pub resume_us: Histogram,
     pub abort_notice_us: Histogram,
@@ -119,8 +121,8 @@ pub(crate) struct DisturbanceResult {
     /// One element for the start, and one for the return if the clients have one.
     pub bystander_latency_us: Vec<Histogram>,
     pub bystander_stall_us: Histogram,
-    pub roommate_latency_us: Vec<Histogram>,
-    pub roommate_stall_us: Histogram,
+    pub other_player_latency_us: Vec<Histogram>,
+    pub other_player_stall_us: Histogram,
 }
 
 merge_fields!(DisturbanceResult {
@@ -129,14 +131,15 @@ merge_fields!(DisturbanceResult {
     stall_us,
     client_stall_us,
     recovery_us,
+    latency_recovery_us,
     probe_ticks,
     resume_us,
     abort_notice_us,
     catch_up_us,
     bystander_latency_us,
     bystander_stall_us,
-    roommate_latency_us,
-    roommate_stall_us
+    other_player_latency_us,
+    other_player_stall_us
 });
 
 /// Wall-clock ticks of online players.

@@ -13,7 +13,7 @@ use crate::series::Interval;
 use crate::{Expectation, ShardResult, Timeline};
 
 /// A share may exceed its multiple of the reference by this much.
-const REFERENCE_ALLOWANCE: f64 = 0.0005;
+const REFERENCE_MARGIN: f64 = 0.0005;
 /// Stands for a division by zero, because JSON has no infinity.
 const UNBOUNDED_RATIO: f64 = 1e9;
 const SECOND_US: u64 = 1_000_000;
@@ -93,14 +93,15 @@ pub(super) fn compute_disturbance_metrics(
     metrics.insert_ms("probe_stall_max_ms", result.stall_us.get_max());
     metrics.insert_ms("resume_p99_ms", result.resume_us.get_percentile(99));
     metrics.insert_ms("resume_max_ms", result.resume_us.get_max());
+    metrics.insert_ms("latency_recovery_max_ms", result.latency_recovery_us.get_max());
     metrics.insert_ms("abort_notice_max_ms", result.abort_notice_us.get_max());
     metrics.insert_catch_up(&result.catch_up_us);
     metrics.insert_ms("bystander_stall_max_ms", result.bystander_stall_us.get_max());
-    metrics.insert_ms("roommate_stall_max_ms", result.roommate_stall_us.get_max());
+    metrics.insert_ms("roommate_stall_max_ms", result.other_player_stall_us.get_max());
     for latency_us in &result.bystander_latency_us {
         metrics.insert_increase("bystander_p99_increase_ms", latency_us, baseline_us);
     }
-    for latency_us in &result.roommate_latency_us {
+    for latency_us in &result.other_player_latency_us {
         metrics.insert_increase("roommate_p99_increase_ms", latency_us, baseline_us);
     }
     metrics
@@ -153,7 +154,7 @@ pub(super) fn compute_profile_metrics(profile: &ProfileResult) -> Metrics {
     let mut metrics = Metrics::default();
     metrics.insert_catch_up(&profile.catch_up_us);
     insert_player_metrics(&mut metrics, profile);
-    insert_multiples(&mut metrics, MULTIPLE_NAMES, profile, REFERENCE_ALLOWANCE);
+    insert_multiples(&mut metrics, MULTIPLE_NAMES, profile, REFERENCE_MARGIN);
     metrics.insert_max("clean_match_share", profile.matches.get_clean_share());
     metrics
 }
@@ -164,7 +165,7 @@ pub(super) fn compute_run_metrics(plan: &Plan, size: &Size, timeline: &Timeline,
     let (totals, probe, rooms) = (&result.totals, &result.probe, &result.rooms);
     let mut mix = ProfileResult::default();
     for profile in result.profiles.values() {
-        insert_multiples(&mut metrics, MULTIPLE_NAMES, profile, REFERENCE_ALLOWANCE);
+        insert_multiples(&mut metrics, MULTIPLE_NAMES, profile, REFERENCE_MARGIN);
         mix.merge_from(profile.clone());
     }
     insert_player_metrics(&mut metrics, &mix);

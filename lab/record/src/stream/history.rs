@@ -19,7 +19,8 @@ pub(super) struct History {
     frame_digests: Vec<u32>,
     /// The log entries as opaque bytes, for comparing duplicates, which a client does not decode.
     entry_digests: Vec<u32>,
-    replay: Arena,
+    /// `None` if the room's clients run no game.
+    replay: Option<Arena>,
     /// The digest of the replay's state after each frame.
     state_digests: Vec<u32>,
     /// The digest of each seat's input in the newest frame; `None` for a missed marker.
@@ -31,13 +32,13 @@ fn fold_hash(hash: u64) -> u32 {
 }
 
 impl History {
-    pub fn new(info: &RoomInfo) -> Self {
+    pub fn new(info: &RoomInfo, is_light: bool) -> Self {
         Self {
             input_bytes: info.input_bytes,
             seat_count: info.seat_count,
             frame_digests: Vec::new(),
             entry_digests: Vec::new(),
-            replay: Arena::new(info.seat_count),
+            replay: (!is_light).then(|| Arena::new(info.seat_count)),
             state_digests: Vec::new(),
             newest_input_digests: vec![None; info.seat_count],
         }
@@ -52,7 +53,7 @@ impl History {
 
     #[inline]
     pub fn prefetch_replay(&self) {
-        prefetch(self.replay.get_fighters());
+        self.replay.iter().for_each(|replay| prefetch(replay.get_fighters()));
         prefetch(self.newest_input_digests.as_slice());
     }
 
@@ -71,15 +72,15 @@ impl History {
     pub fn append_frame(&mut self, frame: u32, inputs: &FrameInputs) {
         self.frame_digests.resize(frame as usize, UNKNOWN_DIGEST);
         self.frame_digests.push(self.compute_digest(inputs));
-        if frame as usize == self.state_digests.len() {
+        if let Some(replay) = self.replay.as_mut().filter(|_| frame as usize == self.state_digests.len()) {
             let input_bytes = self.input_bytes;
-            self.replay.advance_with((0..self.seat_count).map(|seat| match inputs.get_input(seat, input_bytes) {
+            replay.advance_with((0..self.seat_count).map(|seat| match inputs.get_input(seat, input_bytes) {
                 Some(input) => SeatInput::Input(input),
                 None if inputs.late_mask >> seat & 1 == 1 => SeatInput::Missed(MissedReason::Late),
                 None if inputs.absent_mask >> seat & 1 == 1 => SeatInput::Missed(MissedReason::Absent),
                 None => SeatInput::Missed(MissedReason::Left),
             }));
-            self.state_digests.push(fold_hash(self.replay.compute_hash()));
+            self.state_digests.push(fold_hash(replay.compute_hash()));
         }
     }
 
@@ -119,6 +120,6 @@ impl History {
     }
 
     pub fn count_knockouts(&self) -> u32 {
-        self.replay.count_knockouts()
+        self.replay.as_ref().map_or(0, Arena::count_knockouts)
     }
 }

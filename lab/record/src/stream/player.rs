@@ -50,7 +50,7 @@ pub(super) struct PlayerTracker {
     entry_arrival_us: Option<u64>,
     /// The time that the newest frame spent in the emulated downlink.
     downlink_delay_us: u64,
-    frames_owed_until_us: u64,
+    frame_delivery_deadline_us: u64,
 }
 
 impl PlayerTracker {
@@ -73,7 +73,7 @@ impl PlayerTracker {
             packet_arrival_us: None,
             entry_arrival_us: None,
             downlink_delay_us: 0,
-            frames_owed_until_us: u64::MAX,
+            frame_delivery_deadline_us: u64::MAX,
         }
     }
 
@@ -98,7 +98,7 @@ impl PlayerTracker {
     fn go_offline(&mut self, now_us: u64) {
         self.count_freezes(now_us);
         self.record_gap(now_us);
-        self.stalls.end_wait(now_us.saturating_sub(self.downlink_delay_us).min(self.frames_owed_until_us));
+        self.stalls.end_wait(now_us.saturating_sub(self.downlink_delay_us).min(self.frame_delivery_deadline_us));
         if let Some(online) = self.online.take() {
             self.summary.online.push(Interval::new(online.since_us, now_us));
         }
@@ -170,7 +170,7 @@ impl PlayerTracker {
         frame: u32,
         sent_input: Option<SentInput>,
         is_missed: bool,
-        has_roommate_change: bool,
+        has_other_player_change: bool,
         is_recent: impl FnOnce() -> bool,
     ) -> Option<u64> {
         if self.online.is_none() {
@@ -198,7 +198,7 @@ impl PlayerTracker {
         let latency_us = now_us.saturating_sub(input.sent_us);
         if self.is_probe {
             self.summary.latencies.push(input.sent_us, latency_us);
-            if has_roommate_change {
+            if has_other_player_change {
                 self.summary.change_latencies.push(input.sent_us, latency_us);
             }
         }
@@ -292,7 +292,7 @@ impl PlayerTracker {
     }
 
     pub fn handle_gap(&mut self, now_us: u64, length: u32) {
-        self.stalls.handle_gap(self.packet_arrival_us.unwrap_or(now_us).min(self.frames_owed_until_us), length);
+        self.stalls.handle_gap(self.packet_arrival_us.unwrap_or(now_us).min(self.frame_delivery_deadline_us), length);
     }
 
     pub fn handle_delayed_arrival(&mut self, now_us: u64, lateness_us: u64) {
@@ -301,7 +301,7 @@ impl PlayerTracker {
 
     /// From `time_us` on, the room owes no further frame.
     pub fn handle_end_request(&mut self, time_us: u64) {
-        self.frames_owed_until_us = self.frames_owed_until_us.min(time_us);
+        self.frame_delivery_deadline_us = self.frame_delivery_deadline_us.min(time_us);
     }
 
     /// Times the first receipt of a frame for P9. A spectator that joins, or a client that returns, first catches up.
@@ -313,8 +313,8 @@ impl PlayerTracker {
             Some(absence) => absence.restored_us.is_some_and(|restored_us| restored_us <= arrival_us) && is_recent(),
             None => self.summary.info.role != Role::Spectator || is_recent(),
         };
-        if is_last_frame || arrival_us > self.frames_owed_until_us {
-            self.stalls.handle_last_frame(arrival_us.min(self.frames_owed_until_us));
+        if is_last_frame || arrival_us > self.frame_delivery_deadline_us {
+            self.stalls.handle_last_frame(arrival_us.min(self.frame_delivery_deadline_us));
         } else if self.stalls.is_waiting()
             || (self.measures_stalls && self.summary.outcome.is_none() && has_caught_up())
         {
@@ -332,7 +332,7 @@ impl PlayerTracker {
             self.has_simulated_last_frame = true;
             // A session reports the end only after its playback, which can last long after the end's entry has arrived.
             if let Some(arrival_us) = self.entry_arrival_us {
-                self.stalls.end_wait(arrival_us.min(self.frames_owed_until_us));
+                self.stalls.end_wait(arrival_us.min(self.frame_delivery_deadline_us));
             }
             if let Some(online) = &mut self.online {
                 online.last_receipt_us = None;

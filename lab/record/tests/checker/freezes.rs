@@ -94,7 +94,7 @@ fn a_freeze_after_the_first_frames_belongs_to_the_match_start() {
 }
 
 #[test]
-fn a_freeze_after_a_roommate_has_gone_offline_belongs_to_that_player() {
+fn a_freeze_after_another_player_has_gone_offline_belongs_to_that_player() {
     let script = Script { absence_us: STALL_START_US..STALL_START_US + 5 * SECOND_US, ..Script::default() };
     let report = create_stalled_run(STALL_START_US, script).check();
     assert_eq!(list_freeze_counts(&report.freezes.all_links), [(FreezeCause::OtherPlayer, 3)], "{report}");

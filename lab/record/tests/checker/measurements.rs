@@ -140,7 +140,7 @@ fn deferred_frames_do_not_hide_the_slow_recovery_of_changed_ones() {
 }
 
 #[test]
-fn change_latency_covers_only_frames_in_which_a_roommate_input_changed() {
+fn change_latency_covers_only_frames_in_which_another_player_input_changed() {
     let mut run = Run::from_script(Script::default());
     delay_frames(&mut run, |frame, _| [3000, 9000, 9000, 0, 0, 0][frame % 6]);
     let metrics = run.check().metrics;
@@ -206,7 +206,7 @@ fn a_frame_skipped_without_a_freeze_is_missed() {
 }
 
 #[test]
-fn an_outage_is_measured_for_the_players_their_roommates_and_bystanders() {
+fn an_outage_is_measured_for_the_players_their_other_players_and_bystanders() {
     let absence_us = 12 * SECOND_US..16 * SECOND_US;
     let scripts = [
         Script { absence_us: absence_us.clone(), ..Script::default() },

@@ -427,7 +427,7 @@ fn a_player_who_returns_must_get_to_play() {
 }
 
 #[test]
-fn a_return_after_a_requested_end_is_owed_frames_only_if_a_roommate_plays_on() {
+fn a_return_after_a_requested_end_is_owed_frames_only_if_another_player_plays_on() {
     let mut run = create_run_with_lost_seat(4_000, None);
     run.rooms[0].add_step(45 * SECOND_US, 3, ClientEvent::Restarted { next_frame: FRAME_COUNT });
     run.rooms[0].add_step(45 * SECOND_US, 3, ClientEvent::MatchEnded { frame_count: FRAME_COUNT });

@@ -24,7 +24,7 @@ impl ApiCaller {
         std::thread::spawn(move || {
             for ((request_id, request), client) in requests.into_iter().zip(clients.into_iter().cycle()) {
                 let response_sender = response_sender.clone();
-                std::thread::spawn(move || response_sender.send((request_id, call_api(&client, request))));
+                std::thread::spawn(move || _ = response_sender.send((request_id, call_api(&client, request))));
             }
         });
         Self { requests: request_sender, responses }
@@ -42,7 +42,7 @@ impl ApiCaller {
 
 fn call_api(client: &ApiClient, request: ApiRequest) -> Option<ApiResponse> {
     let result = match request {
-        ApiRequest::CreateRoom { settings, seat_groups, idempotency_key, leader_preference, metadata } => {
+        ApiRequest::CreateRoom { settings, seat_groups, idempotency_key, leader_preference, metadata, players } => {
             let (preferred_zone, preferred_server_id) = match leader_preference {
                 Some(LeaderPreference::Zone(zone)) => (Some(zone.to_string()), None),
                 Some(LeaderPreference::Server(server_id)) => (None, Some(server_id.0)),
@@ -62,6 +62,7 @@ fn call_api(client: &ApiClient, request: ApiRequest) -> Option<ApiResponse> {
                 reconnect_window_ms: Some(settings.reconnect_window_ms),
                 features: settings.features.into(),
                 metadata,
+                players,
             };
             client.create_room(&body, idempotency_key.as_deref()).map(|room| convert_created_room(settings, room))
         }
@@ -76,7 +77,7 @@ fn call_api(client: &ApiClient, request: ApiRequest) -> Option<ApiResponse> {
         ApiRequest::KickSeat { room_id, seat, generation } => {
             client.kick_seat(room_id, seat, generation).map(convert_kick_response)
         }
-        ApiRequest::CreateSeatToken { room_id, seat, is_backfill } => client
+        ApiRequest::CreateSeatToken { room_id, seat, is_backfill, .. } => client
             .create_seat_token(room_id, seat, is_backfill)
             .map(|response| Some(ApiResponse::SeatToken { token: response.token, generation: response.generation })),
         request => unreachable!("a population does not send {request:?}"),
@@ -99,7 +100,7 @@ fn convert_created_room(settings: RoomSettings, room: CreateRoomResponse) -> Opt
 fn convert_kick_response(room: RoomResponse) -> Option<ApiResponse> {
     let RoomResponse { settings, seats, seat_generations: generations, frame_count, .. } = room;
     let (room_id, state) = (room.room_id.parse().ok()?, RoomState::Running);
-    let (leader, replicas, desync, seat_groups, outcomes) = Default::default();
+    let (leader, replicas, desync, seat_groups, outcomes, metadata, report) = Default::default();
     let info = RoomInfo {
         room_id,
         settings,
@@ -112,6 +113,10 @@ fn convert_kick_response(room: RoomResponse) -> Option<ApiResponse> {
         generations,
         seat_groups,
         outcomes,
+        metadata,
+        report,
+        namespace: Box::default(),
+        supervision: None,
     };
     Some(ApiResponse::Room(Box::new(info)))
 }

@@ -1,7 +1,9 @@
 //! One shard of the load generator: a population on real sockets and the real clock.
 
 mod api_caller;
+mod heap;
 mod message_batch;
+mod player_network;
 mod shared_sockets;
 mod sockets;
 
@@ -13,20 +15,21 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use framelog_cluster::ApiRequest;
-use framelog_population::{Population, PopulationConfig, PopulationIo, SocketId};
+use framelog_population::{Population, PopulationConfig, PopulationIo, RealTimePopulation, SocketId};
 use framelog_record::Recorder;
 use serde::{Deserialize, Serialize};
 
 use self::api_caller::ApiCaller;
+pub use self::player_network::PlayerNetwork;
 pub use self::sockets::{ClientSockets, ReceivedDatagrams};
 use crate::scenario_clock::ScenarioClock;
 use crate::{ApiClient, RegionPlan, RunDescription, ShardFile};
 
 /// The shard never waits on its sockets. It polls them at this interval, so that no server pays for waking it, and
-/// each wake-up serves many clients. See journal/load-generator.md.
+/// each wake-up serves many clients. See journal/testing/load-generator.md.
 const TURN_INTERVAL_US: u64 = 500;
-/// Bounds a turn, so that the clock and the sockets are read often even when the shard is behind.
-const TIMERS_PER_TURN: usize = 512;
+/// Bounds a turn, so that datagrams are sent and read often even when the shard is behind.
+const ROOMS_PER_TURN: usize = 32;
 /// A shard that is later than this reads a batch from each dedicated socket. It visits one less often than frames
 /// arrive, so a single read would leave the client ever further behind its room.
 const MAX_SINGLE_READ_LATENESS_US: u64 = 10_000;
@@ -41,6 +44,7 @@ pub struct ShardConfig {
     pub shard_index: usize,
     pub api_addresses: Vec<SocketAddr>,
     pub api_key: String,
+    pub player_network: PlayerNetwork,
     /// Where every event is written, if anywhere.
     pub record_directory: Option<PathBuf>,
     /// Where the [`ShardFile`] is written.
@@ -135,8 +139,6 @@ pub fn run_shard(config: &ShardConfig, mut report_progress: impl FnMut(LoadProgr
     );
     ensure!(!config.api_addresses.is_empty(), "a shard needs at least one API address");
     let (scenario, clock) = (Arc::new(run.parse_scenario()?), ScenarioClock::new(run.start_unix_us));
-    // The first access to a huge page can stop the shard for many milliseconds, which would count as latency.
-    rustix::thread::disable_transparent_huge_pages(true).context("cannot disable transparent huge pages")?;
     let mut io = create_io(config)?;
     let mut recorder = Recorder::new(&scenario);
     if let Some(directory) = &config.record_directory {
@@ -152,22 +154,23 @@ pub fn run_shard(config: &ShardConfig, mut report_progress: impl FnMut(LoadProgr
         run_id: run.start_unix_us,
         server_addresses: Vec::new(),
     };
-    let mut population = match rooms {
+    let mut population = RealTimePopulation::new(match rooms {
         Some(rooms) => Population::with_rooms(population_config, recorder, rooms),
         None => Population::new(population_config, recorder),
-    };
+    });
+    heap::prefault_heap(run.size.rooms.div_ceil(run.shard_count), &clock)?;
     let lateness_us = clock.get_time_us();
     ensure!(lateness_us <= MAX_START_LATENESS_US, "the start time passed {:.1} s ago", lateness_us as f64 / 1e6);
     framelog_net::set_timer_slack(Duration::from_micros(10));
     clock.sleep_until(0);
 
     let mut next_progress_us = 0;
-    while !population.is_finished() {
+    while !population.is_finished() && !crate::interruption::is_stop_requested() {
         let turn_start_us = clock.get_time_us();
         let has_backlog = run_turn(&mut population, &mut io, &clock)?;
         if turn_start_us >= next_progress_us {
             next_progress_us += PROGRESS_INTERVAL_US;
-            report_progress(get_progress(&population, turn_start_us, io.remote_traffic));
+            report_progress(get_progress(population.get_population(), turn_start_us, io.remote_traffic));
         }
         if !has_backlog {
             clock.sleep_until(turn_start_us + TURN_INTERVAL_US);
@@ -181,7 +184,7 @@ fn create_io(config: &ShardConfig) -> Result<RealIo> {
     let addresses = &config.api_addresses;
     let mut clients: Vec<_> = addresses.iter().map(|address| ApiClient::new(*address, &config.api_key)).collect();
     clients.rotate_left(config.shard_index % addresses.len());
-    let (sockets, received) = (ClientSockets::new()?, ReceivedDatagrams::default());
+    let (sockets, received) = (ClientSockets::with_network(config.player_network)?, ReceivedDatagrams::default());
     Ok(RealIo {
         sockets,
         received,
@@ -193,23 +196,25 @@ fn create_io(config: &ShardConfig) -> Result<RealIo> {
 }
 
 /// Returns whether datagrams or due timers may be left.
-fn run_turn(population: &mut Population, io: &mut RealIo, clock: &ScenarioClock) -> Result<bool> {
+fn run_turn(population: &mut RealTimePopulation, io: &mut RealIo, clock: &ScenarioClock) -> Result<bool> {
     let now_us = clock.get_time_us();
     let is_late = now_us.saturating_sub(population.get_next_deadline_us()) > MAX_SINGLE_READ_LATENESS_US;
+    population.send_due_datagrams(now_us, io);
+    io.sockets.flush();
     let read_count = if is_late { message_batch::BATCH_SIZE } else { 1 };
     let mut has_backlog = io.sockets.receive(read_count, &mut io.received)?;
     let now_us = clock.get_time_us();
     while let Some((request_id, response)) = io.api_caller.poll_response() {
-        population.handle_api_response(now_us, request_id, response);
+        population.handle_api_response(now_us, request_id, response, io);
     }
-    population.prefetch(0, io.received.socket_ids.iter().copied());
+    population.prefetch_sockets(&io.received.socket_ids);
     for (socket_id, (source, payload)) in io.received.socket_ids.iter().zip(io.received.datagrams.iter()) {
         io.remote_traffic.count_datagram(io.local_ip, source, payload);
         population.queue_datagram(now_us, *socket_id, source, payload);
     }
-    has_backlog |= population.advance_bounded(now_us, TIMERS_PER_TURN, io);
-    io.sockets.flush();
+    has_backlog |= population.run_due_rooms(now_us, ROOMS_PER_TURN, io);
     match io.socket_error.take() {
+        Some(error) if error.kind() == io::ErrorKind::AddrNotAvailable => Err(error.into()),
         Some(error) => Err(error).context("cannot open a client socket; use more shards or raise `ulimit -Hn`"),
         None => Ok(has_backlog),
     }

@@ -1,11 +1,11 @@
-//! Sockets that many clients share for their traffic with servers on this machine.
+//! Sockets that many clients share for their traffic with the servers that can reach the [`PlayerNetwork`].
 //!
-//! Every address of `127.0.0.0/8` is local, so one socket can send from and receive on a different IP address for each
+//! Every address of that network is local, so one socket can send from and receive on a different IP address for each
 //! client. Clients with the same IP address get different sockets, and therefore different ports.
 
 use std::collections::VecDeque;
 use std::io;
-use std::net::{Ipv4Addr, SocketAddrV4, UdpSocket};
+use std::net::{Ipv4Addr, SocketAddrV4};
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::time::{Duration, Instant};
@@ -16,9 +16,6 @@ use rustix::net::sockopt;
 
 use super::message_batch::{Message, MessageBatch, enable_packet_info};
 
-/// Source addresses are `127.64.0.0/10`, away from those that hosts files usually name.
-const FIRST_SOURCE_IP: Ipv4Addr = Ipv4Addr::new(127, 64, 0, 1);
-const SOURCE_IP_COUNT: u64 = (1 << 22) - 2;
 const REQUESTED_BUFFER_BYTES: usize = 128 << 20;
 /// More than a second of frames, with the kernel's overhead. A socket with a smaller buffer gets fewer clients.
 const BUFFER_BYTES_PER_CLIENT: usize = 64 << 10;
@@ -34,6 +31,7 @@ pub struct SharedAddress {
 
 struct SharedSocket {
     descriptor: OwnedFd,
+    port: u16,
     /// How many more clients its receive buffer suffices for.
     free_client_count: usize,
 }
@@ -54,24 +52,14 @@ pub struct SharedSockets {
     queued_payloads: Vec<u8>,
 }
 
-/// Returns whether `address` is on this machine. The kernel finds no route from a loopback address to any other.
-pub fn is_local_address(address: SocketAddrV4) -> io::Result<bool> {
-    match UdpSocket::bind((FIRST_SOURCE_IP, 0)) {
-        // The loopback interface is down.
-        Err(error) if error.kind() == io::ErrorKind::AddrNotAvailable => Ok(false),
-        socket => Ok(socket?.connect(address).is_ok()),
-    }
-}
-
 impl SharedSockets {
     /// Assigns an unused address. If no socket has one, it calls `open_socket` with the next socket index.
     pub fn assign_address(
         &mut self,
         owner: SocketId,
-        public_ip_key: u64,
+        ip: Ipv4Addr,
         open_socket: impl FnOnce(u32) -> io::Result<OwnedFd>,
     ) -> io::Result<SharedAddress> {
-        let ip = Ipv4Addr::from_bits(FIRST_SOURCE_IP.to_bits() + (public_ip_key % SOURCE_IP_COUNT) as u32);
         let mut address = SharedAddress { ip, socket_index: 0 };
         while let Some(socket) = self.sockets.get(address.socket_index as usize)
             && (socket.free_client_count == 0 || self.owners.contains_key(&address))
@@ -91,8 +79,12 @@ impl SharedSockets {
         // The forcing option exceeds net.core.rmem_max, but needs CAP_NET_ADMIN.
         sockopt::set_socket_recv_buffer_size_force(&descriptor, REQUESTED_BUFFER_BYTES)
             .or_else(|_| sockopt::set_socket_recv_buffer_size(&descriptor, REQUESTED_BUFFER_BYTES))?;
+        // A datagram counts against the send buffer while it waits for the interface.
+        sockopt::set_socket_send_buffer_size_force(&descriptor, REQUESTED_BUFFER_BYTES)
+            .or_else(|_| sockopt::set_socket_send_buffer_size(&descriptor, REQUESTED_BUFFER_BYTES))?;
         let free_client_count = sockopt::socket_recv_buffer_size(&descriptor)?.div_ceil(BUFFER_BYTES_PER_CLIENT);
-        self.sockets.push(SharedSocket { descriptor, free_client_count });
+        let port = SocketAddrV4::try_from(rustix::net::getsockname(&descriptor)?)?.port();
+        self.sockets.push(SharedSocket { descriptor, port, free_client_count });
         Ok(())
     }
 
@@ -108,6 +100,10 @@ impl SharedSockets {
 
     pub fn find_owner(&self, address: SharedAddress) -> Option<SocketId> {
         *self.owners.get(&address)?
+    }
+
+    pub fn get_socket_address(&self, address: SharedAddress) -> SocketAddrV4 {
+        SocketAddrV4::new(address.ip, self.sockets[address.socket_index as usize].port)
     }
 
     pub fn get_socket(&self, socket_index: u32) -> BorrowedFd<'_> {
@@ -139,11 +135,14 @@ impl SharedSockets {
 
 #[cfg(test)]
 mod tests {
+    use std::net::UdpSocket;
+
     use super::*;
+    use crate::PlayerNetwork;
 
     fn assign_address(sockets: &mut SharedSockets, public_ip_key: u64) -> SharedAddress {
         let open_socket = |_| UdpSocket::bind((Ipv4Addr::LOCALHOST, 0)).map(OwnedFd::from);
-        sockets.assign_address(SocketId(0), public_ip_key, open_socket).unwrap()
+        sockets.assign_address(SocketId(0), PlayerNetwork::default().select_ip(public_ip_key), open_socket).unwrap()
     }
 
     #[test]

@@ -1,13 +1,15 @@
 //! The clients' real UDP sockets, behind one epoll instance. Every server sees an address of its own for each client.
 //!
-//! A client reaches the servers on this machine through [`SharedSockets`], which batch their system calls. It reaches
+//! A client reaches the servers that can reach the [`PlayerNetwork`] through [`SharedSockets`], which batch their system calls. It reaches
 //! the others through a dedicated socket, because only the port can distinguish it there.
+//! With `CAP_NET_RAW`, a [`PacketSender`] sends in place of a shared socket to a server on another host.
 
 use std::io;
 use std::net::{Ipv4Addr, SocketAddr, SocketAddrV4};
 use std::os::fd::OwnedFd;
 use std::time::Instant;
 
+use framelog_net::PacketSender;
 use framelog_population::SocketId;
 use framelog_protocol::{DatagramQueue, MAX_DATAGRAM_BYTES};
 use rustc_hash::FxHashMap;
@@ -17,7 +19,8 @@ use rustix::net::{AddressFamily, RecvFlags, SendFlags, SocketFlags, SocketType, 
 use rustix::process::{Resource, Rlimit};
 
 use super::message_batch::{BATCH_SIZE, MessageBatch};
-use super::shared_sockets::{SharedAddress, SharedSockets, is_local_address};
+use super::player_network::PlayerNetwork;
+use super::shared_sockets::{SharedAddress, SharedSockets};
 
 /// The most sockets read in one call of [`ClientSockets::receive`], so that a burst does not delay due ticks.
 const MAX_EVENT_COUNT: usize = 256;
@@ -32,6 +35,15 @@ struct Endpoint {
     public_ip_key: u64,
     shared_address: Option<SharedAddress>,
     dedicated_socket: Option<OwnedFd>,
+}
+
+/// How the clients send to one IP address.
+#[derive(Clone, Copy)]
+enum Route {
+    Dedicated,
+    Shared,
+    /// With an index in `ClientSockets::packet_senders`.
+    Packets(usize),
 }
 
 #[derive(Default)]
@@ -54,12 +66,18 @@ pub struct ClientSockets {
     /// Indexed by socket id.
     endpoints: Vec<Endpoint>,
     shared_sockets: SharedSockets,
-    is_local_by_ip: FxHashMap<Ipv4Addr, bool>,
+    network: PlayerNetwork,
+    routes: FxHashMap<Ipv4Addr, Route>,
+    packet_senders: Vec<PacketSender>,
     batch: MessageBatch,
 }
 
 impl ClientSockets {
     pub fn new() -> io::Result<Self> {
+        Self::with_network(PlayerNetwork::default())
+    }
+
+    pub fn with_network(network: PlayerNetwork) -> io::Result<Self> {
         let maximum = rustix::process::getrlimit(Resource::Nofile).maximum;
         rustix::process::setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum })?;
         let epoll = epoll::create(epoll::CreateFlags::CLOEXEC)?;
@@ -76,7 +94,9 @@ impl ClientSockets {
             events: Vec::with_capacity(MAX_EVENT_COUNT),
             endpoints: Vec::new(),
             shared_sockets: SharedSockets::default(),
-            is_local_by_ip: FxHashMap::default(),
+            network,
+            routes: FxHashMap::default(),
+            packet_senders: Vec::new(),
             batch: MessageBatch::new(),
         })
     }
@@ -100,17 +120,25 @@ impl ClientSockets {
     pub fn send(&mut self, socket_id: SocketId, destination: SocketAddr, payload: &[u8]) -> io::Result<()> {
         // The clients have no IPv6 route.
         let SocketAddr::V4(destination) = destination else { return Ok(()) };
-        let is_local = self.is_local(destination)?;
+        let route = self.find_route(destination)?;
         let endpoint = &mut self.endpoints[socket_id.0 as usize];
-        if is_local {
+        if let Route::Shared | Route::Packets(_) = route {
             let open_shared = |index| open_socket(&self.epoll, SHARED_KEY_FLAG | u64::from(index));
             let source = match &mut endpoint.shared_address {
                 Some(address) => address,
-                slot => {
-                    slot.insert(self.shared_sockets.assign_address(socket_id, endpoint.public_ip_key, open_shared)?)
-                }
+                slot => slot.insert(self.shared_sockets.assign_address(
+                    socket_id,
+                    self.network.select_ip(endpoint.public_ip_key),
+                    open_shared,
+                )?),
             };
-            self.shared_sockets.queue_datagram(*source, destination, payload);
+            match route {
+                Route::Packets(index) => {
+                    let source = self.shared_sockets.get_socket_address(*source);
+                    self.packet_senders[index].queue_datagram(source.into(), destination.into(), payload);
+                }
+                _ => self.shared_sockets.queue_datagram(*source, destination, payload),
+            }
         } else {
             let socket = match &mut endpoint.dedicated_socket {
                 Some(socket) => socket,
@@ -123,13 +151,25 @@ impl ClientSockets {
 
     pub fn flush(&mut self) {
         self.shared_sockets.flush_datagrams(&mut self.batch);
+        self.packet_senders.iter_mut().for_each(PacketSender::flush);
     }
 
-    fn is_local(&mut self, address: SocketAddrV4) -> io::Result<bool> {
-        if let Some(is_local) = self.is_local_by_ip.get(address.ip()) {
-            return Ok(*is_local);
-        }
-        Ok(*self.is_local_by_ip.entry(*address.ip()).or_insert(is_local_address(address)?))
+    #[inline]
+    fn find_route(&mut self, address: SocketAddrV4) -> io::Result<Route> {
+        self.routes.get(address.ip()).copied().map_or_else(|| self.add_route(address), Ok)
+    }
+
+    #[cold]
+    fn add_route(&mut self, address: SocketAddrV4) -> io::Result<Route> {
+        let route = if !self.network.has_route(address)? {
+            Route::Dedicated
+        } else if let Ok(Some(sender)) = PacketSender::open(self.network.select_ip(0).into(), (*address.ip()).into()) {
+            self.packet_senders.push(sender);
+            Route::Packets(self.packet_senders.len() - 1)
+        } else {
+            Route::Shared
+        };
+        Ok(*self.routes.entry(*address.ip()).or_insert(route))
     }
 
     /// Replaces the contents of `received` with waiting datagrams, up to `max_dedicated_count` from each dedicated
@@ -240,7 +280,7 @@ mod tests {
     #[test]
     fn local_and_remote_servers_see_a_stable_address_for_each_client() {
         let (mut sockets, remote_ip) = (open_clients(), Ipv4Addr::new(127, 0, 0, 2));
-        sockets.is_local_by_ip.insert(remote_ip, false);
+        sockets.routes.insert(remote_ip, Route::Dedicated);
         let (local_server, remote_server) = (bind_server(Ipv4Addr::LOCALHOST), bind_server(remote_ip));
         let local_sources = exchange_datagrams(&mut sockets, &local_server);
         let remote_sources = exchange_datagrams(&mut sockets, &remote_server);

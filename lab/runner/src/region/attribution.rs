@@ -1,5 +1,6 @@
 //! Compares the rooms' incidents with the stalls of the machines of their replicas and players.
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use framelog_record::Incident;
@@ -40,7 +41,7 @@ impl Attribution {
                 let end_us = start_us + incident.end_us - incident.start_us;
                 let mut times =
                     incident.server_indices.iter().chain([player_index]).flat_map(|index| get_times(&stalls[*index]));
-                times.any(|time| time.0 < end_us + CLOCK_MARGIN_US && start_us < time.1 + CLOCK_MARGIN_US)
+                times.any(|time| is_simultaneous(time, start_us, end_us))
             };
             let find_stalls = |start_us| {
                 (has_stall(start_us, |stalls| &stalls.scheduling), has_stall(start_us, |stalls| &stalls.disk))
@@ -59,6 +60,32 @@ impl Attribution {
         }
         attribution
     }
+}
+
+/// Names the room and the machines of an incident, and those machines' stalls during it. `stalls` is indexed by machine.
+pub(super) fn describe_incident((player_index, incident): &LocatedIncident, stalls: &[MachineStalls]) -> String {
+    let room = incident.room_id.map_or("a room that was not admitted".into(), |room_id| format!("room {room_id:016x}"));
+    let leader = incident.leader_index.map_or("none".into(), |index| index.to_string());
+    let mut causes = Vec::new();
+    for index in BTreeSet::from_iter(incident.server_indices.iter().chain([player_index])) {
+        for (kind, times) in [("scheduling", &stalls[*index].scheduling), ("disk", &stalls[*index].disk)] {
+            let times = times.iter().filter(|time| is_simultaneous(time, incident.start_us, incident.end_us));
+            let duration_ms = times.map(|(start_us, end_us)| (end_us - start_us) / 1000).sum::<u64>();
+            causes.extend((duration_ms > 0).then(|| format!("{kind} stalls of {duration_ms} ms on machine {index}")));
+        }
+    }
+    causes.extend(incident.has_generator_stall.then(|| "a stop of the load generator".into()));
+    format!(
+        "{room} from {:.3} to {:.3} s, players on {player_index}, leader {leader}, replicas {:?}: {}",
+        incident.start_us as f64 / 1e6,
+        incident.end_us as f64 / 1e6,
+        Vec::from_iter(&incident.server_indices),
+        if causes.is_empty() { "no machine stalled".into() } else { causes.join(", ") }
+    )
+}
+
+fn is_simultaneous(stall_time: &(u64, u64), start_us: u64, end_us: u64) -> bool {
+    stall_time.0 < end_us + CLOCK_MARGIN_US && start_us < stall_time.1 + CLOCK_MARGIN_US
 }
 
 impl fmt::Display for Attribution {
@@ -88,6 +115,7 @@ mod tests {
 
     fn create_incident(leader_index: usize, start_ms: u64) -> LocatedIncident {
         let incident = Incident {
+            room_id: None,
             start_us: start_ms * 1000,
             end_us: (start_ms + 120) * 1000,
             leader_index: Some(leader_index),
@@ -101,8 +129,8 @@ mod tests {
     #[test]
     fn only_a_simultaneous_stall_of_an_involved_machine_counts() {
         let stalls = [
-            MachineStalls { scheduling: vec![], disk: vec![(9_000_000, 9_100_000)] },
-            MachineStalls { scheduling: vec![(5_000_000, 5_100_000)], disk: vec![] },
+            MachineStalls { scheduling: vec![], disk: vec![(9_000_000, 9_100_000)], sync_us: 0 },
+            MachineStalls { scheduling: vec![(5_000_000, 5_100_000)], disk: vec![], sync_us: 0 },
             MachineStalls::default(),
         ];
         let incidents =

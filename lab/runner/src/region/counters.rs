@@ -1,33 +1,16 @@
-//! Named counters of one machine: CPU time, traffic and the server's metrics.
+//! Named counters, and those that the kernel keeps of a machine and its processes.
 
 use std::collections::BTreeMap;
 use std::fs;
-use std::path::PathBuf;
-use std::thread::JoinHandle;
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use serde::{Deserialize, Serialize};
 
-use crate::ApiClient;
-use crate::fault_injector::counter_scraper::{compute_increase, sum_series};
-use crate::scenario_clock::ScenarioClock;
+use crate::child_process::read_task_usage;
 
-/// The counters of an interface are this prefix, its name, and `.sent_packets` or `.sent_bytes`.
+/// The counters of an interface are this prefix, its name, and `.sent_packets` or `.sent_kilobytes`.
 pub(super) const INTERFACE_PREFIX: &str = "interface.";
-const SCRAPE_INTERVAL_US: usize = 2_000_000;
-/// Each is the server's metric `framelog_NAME_total`.
-const SERVER_COUNTER_NAMES: [&str; 10] = [
-    "peer_sent_datagrams",
-    "peer_sent_bytes",
-    "client_sent_datagrams",
-    "client_sent_bytes",
-    "client_received_datagrams",
-    "client_received_bytes",
-    "false_suspicions",
-    "leadership_transfers",
-    "replica_replacements",
-    "refused_rooms",
-];
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(super) struct Counters(BTreeMap<String, u64>);
@@ -42,12 +25,11 @@ impl Counters {
     }
 
     pub fn merge(&mut self, other: &Self) {
-        other.0.iter().for_each(|(name, value)| self.add(name, *value));
+        other.iter().for_each(|(name, value)| self.add(name, value));
     }
 
-    pub fn subtract(mut self, earlier: &Self) -> Self {
-        self.0.iter_mut().for_each(|(name, value)| *value = value.saturating_sub(earlier.get(name)));
-        self
+    pub fn iter(&self) -> impl Iterator<Item = (&str, u64)> {
+        self.0.iter().map(|(name, value)| (name.as_str(), *value))
     }
 
     pub fn iter_interface_names(&self) -> impl Iterator<Item = &str> {
@@ -55,57 +37,82 @@ impl Counters {
         names.filter_map(|name| name.strip_prefix(INTERFACE_PREFIX)?.strip_suffix(".sent_packets"))
     }
 
-    /// Reads the kernel's CPU times, and what each interface but the loopback has sent.
+    /// Reads the machine's CPU times, what each interface but the loopback has sent, and the UDP datagrams that a full
+    /// socket buffer has dropped.
     pub fn read_kernel_counters() -> Result<Self> {
         let read_file = |path| fs::read_to_string(path).with_context(|| format!("cannot read {path}"));
-        let parse_numbers =
-            |text: &str| Vec::from_iter(text.split_whitespace().filter_map(|field| field.parse::<u64>().ok()));
         let mut counters = Self::default();
         let ticks = parse_numbers(read_file("/proc/stat")?.lines().next().unwrap_or_default());
         let &[user, nice, system, idle, io_wait, irq, soft_irq, steal] =
             ticks.first_chunk().context("/proc/stat has no CPU times")?;
-        let busy = user + nice + system + irq + soft_irq;
-        for (name, tick_count) in
-            [("machine_cpu_us", busy), ("steal_cpu_us", steal), ("total_cpu_us", busy + steal + idle + io_wait)]
-        {
-            counters.add(name, tick_count * (1_000_000 / rustix::param::clock_ticks_per_second()));
+        for (name, tick_count) in [
+            ("machine_user_ms", user + nice),
+            ("machine_kernel_ms", system + irq + soft_irq),
+            ("machine_stolen_ms", steal),
+            ("machine_idle_ms", idle + io_wait),
+        ] {
+            counters.add(name, tick_count * 1000 / rustix::param::clock_ticks_per_second());
         }
         for (name, fields) in read_file("/proc/net/dev")?.lines().filter_map(|line| line.trim().split_once(':')) {
             if let Some(&[byte_count, packet_count]) = parse_numbers(fields).get(8..10).filter(|_| name != "lo") {
-                counters.add(&format!("{INTERFACE_PREFIX}{name}.sent_bytes"), byte_count);
+                counters.add(&format!("{INTERFACE_PREFIX}{name}.sent_kilobytes"), byte_count / 1000);
                 counters.add(&format!("{INTERFACE_PREFIX}{name}.sent_packets"), packet_count);
             }
         }
+        // The line of values is `Udp: InDatagrams NoPorts InErrors OutDatagrams RcvbufErrors ...`.
+        let udp_values = read_file("/proc/net/snmp")?.lines().rfind(|line| line.starts_with("Udp:")).map(parse_numbers);
+        counters.add(
+            "udp_overflows",
+            *udp_values.unwrap_or_default().get(4).context("/proc/net/snmp has no RcvbufErrors")?,
+        );
         Ok(counters)
     }
 }
 
-/// Returns the increase of the server's counters from `start_us` to `end_us`, and keeps the latest metrics in
-/// `metrics_path`. It has its own thread, because a paused server does not answer.
-pub(super) fn spawn_scraper(
-    client: ApiClient,
-    clock: ScenarioClock,
-    start_us: u64,
-    end_us: u64,
-    metrics_path: PathBuf,
-) -> JoinHandle<Counters> {
-    std::thread::spawn(move || {
-        let mut samples = SERVER_COUNTER_NAMES.map(|name| (name, Vec::new()));
-        for time_us in (start_us..end_us).step_by(SCRAPE_INTERVAL_US).chain([end_us]) {
-            if clock.get_time_us() > time_us + SCRAPE_INTERVAL_US as u64 {
+fn parse_numbers(text: &str) -> Vec<u64> {
+    text.split_whitespace().filter_map(|field| field.parse().ok()).collect()
+}
+
+/// The CPU times of the server and the load generator. A process that has exited keeps its last reading.
+#[derive(Default)]
+pub(super) struct ProcessCounters(BTreeMap<(u32, String), Counters>);
+
+impl ProcessCounters {
+    /// Adds the counters `{group}_user_ms` and `{group}_kernel_ms`, and returns the process's resident memory.
+    pub fn read_process(&mut self, group: &str, process_id: u32) -> u64 {
+        self.read_task(group, process_id, Path::new(&format!("/proc/{process_id}"))).unwrap_or(0)
+    }
+
+    /// Reads the server's event loops as the group `node`, and the threads of its WAL and its registry. These groups
+    /// also have `{group}_runnable_ms`, the time in which a thread waited for a CPU.
+    pub fn read_server_threads(&mut self, process_id: u32) {
+        for entry in fs::read_dir(format!("/proc/{process_id}/task")).into_iter().flatten().flatten() {
+            let name = fs::read_to_string(entry.path().join("comm")).unwrap_or_default();
+            let Some(group) = ["node", "wal", "registry"].into_iter().find(|group| name.starts_with(group)) else {
                 continue;
+            };
+            let Ok(thread_id) = entry.file_name().to_string_lossy().parse() else { continue };
+            if self.read_task(group, thread_id, &entry.path()).is_some()
+                && let Ok(text) = fs::read_to_string(entry.path().join("schedstat"))
+                && let Some(runnable_ns) = parse_numbers(&text).get(1)
+            {
+                self.set_value(group, thread_id, "runnable_ms", runnable_ns / 1_000_000);
             }
-            clock.sleep_until(time_us);
-            let Ok(text) = client.fetch_metrics() else { continue };
-            samples
-                .iter_mut()
-                .for_each(|(name, values)| values.extend(sum_series(&text, &format!("framelog_{name}_total"))));
-            let _ = fs::write(&metrics_path, text);
         }
-        let mut counters = Counters::default();
-        for (name, values) in samples {
-            counters.add(name, compute_increase(&values).map_or(0, |total| total - values[0]));
-        }
-        counters
-    })
+    }
+
+    fn read_task(&mut self, group: &str, task_id: u32, directory: &Path) -> Option<u64> {
+        let usage = read_task_usage(directory)?;
+        self.set_value(group, task_id, "user_ms", (usage.cpu_time_us - usage.kernel_time_us) / 1000);
+        self.set_value(group, task_id, "kernel_ms", usage.kernel_time_us / 1000);
+        Some(usage.resident_bytes)
+    }
+
+    fn set_value(&mut self, group: &str, task_id: u32, suffix: &str, value: u64) {
+        self.0.entry((task_id, group.into())).or_default().0.insert(format!("{group}_{suffix}"), value);
+    }
+
+    pub fn add_sums(&self, counters: &mut Counters) {
+        self.0.values().for_each(|task_counters| counters.merge(task_counters));
+    }
 }

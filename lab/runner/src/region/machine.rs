@@ -1,27 +1,30 @@
 //! One machine's part of a region test, from the server's start to the result file. Every wait has a deadline.
 
 use std::fs;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use framelog_record::{Incidents, ShardResult};
+use framelog_record::{Incidents, PhaseSamples, ShardResult};
 use framelog_scenario::Scenario;
 
 use super::RegionPlan;
-use super::counters::{Counters, spawn_scraper};
+use super::coordination::{CoordinatorLink, Stage, get_lead_us, spawn_coordinator};
+use super::counters::{Counters, ProcessCounters};
+use super::load_monitor::LoadMonitor;
+use super::log_summary::LogSummary;
 use super::machine_result::{MachineResult, Measurements};
 use super::plan::CLOCK_TOLERANCE_US;
 use super::server::MachineServer;
+use super::server_scraper::ServerScraper;
 use super::stall_probes::StallProbes;
-use crate::fault_injector::counter_scraper::sum_series;
-use crate::scenario_clock::ScenarioClock;
+use crate::scenario_clock::{ScenarioClock, get_unix_time_us};
 use crate::shard_processes::ShardProcesses;
-use crate::{ApiClient, ShardConfig, ShardFile, check_interruption};
+use crate::{ApiClient, RunDescription, ShardConfig, ShardFile, check_interruption};
 
-const POLL_INTERVAL_US: u64 = 200_000;
-/// How long a server runs after its last match, for other machines' players to get their last frames.
-const LINGER_US: u64 = 2_000_000;
-/// How long after the scenario's drain a shard may take to write its file.
+const POLL_INTERVAL_US: u64 = 50_000;
+const SAMPLE_INTERVAL_US: u64 = 250_000;
+/// How long after the scenario's drain, or a stop, a shard may take to write its file.
 const SHARD_EXIT_TIMEOUT_US: u64 = 15_000_000;
 
 /// The arguments of one machine.
@@ -30,191 +33,284 @@ pub struct MachineOptions {
     /// The `framelog` binary.
     pub program: PathBuf,
     pub machine_index: usize,
+    /// How long to wait for all machines, and then for all their servers to be ready.
+    pub start_timeout_us: u64,
     pub cluster_secret: String,
     pub api_key: String,
     pub work_directory: PathBuf,
     pub output_path: PathBuf,
 }
 
-impl MachineOptions {
-    pub(super) fn get_run_directory(&self, plan: &RegionPlan) -> PathBuf {
-        self.work_directory.join(format!("region-{}-{}", plan.run.start_unix_us / 1_000_000, self.machine_index))
-    }
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Step {
-    BeginMeasurement,
-    InjectFault,
-    HealFault,
-    EndMeasurement,
-}
-
 struct MachineRun<'a> {
     plan: &'a RegionPlan,
     options: &'a MachineOptions,
     scenario: &'a Scenario,
-    clock: ScenarioClock,
+    directory: &'a Path,
+    link: &'a CoordinatorLink,
+    /// The time since the servers started.
+    server_clock: ScenarioClock,
     server: MachineServer<'a>,
+    scraper: ServerScraper,
     shards: ShardProcesses,
+    shard_paths: Vec<PathBuf>,
+    load_monitor: LoadMonitor,
+    process_counters: ProcessCounters,
+    next_sample_us: u64,
     measurements: Measurements,
 }
 
 /// Runs the server and the players of one machine, injects its fault, checks its rooms and writes `output_path`.
+///
+/// A run that was stopped after the servers' start writes that file too.
 pub fn run_machine(plan: &RegionPlan, options: &MachineOptions) -> Result<()> {
     let (index, host_count) = (options.machine_index, plan.hosts.len());
     ensure!(index < host_count, "--index must be below the number of --hosts, {host_count}, but is {index}");
-    let (scenario, clock) = (&plan.run.parse_scenario()?, ScenarioClock::new(plan.run.start_unix_us));
-    let lateness_us = clock.get_time_us();
-    ensure!(lateness_us == 0, "--start-unix-s passed {:.1} s ago", lateness_us as f64 / 1e6);
-    let directory = options.get_run_directory(plan);
-    fs::create_dir_all(&options.work_directory)
-        .and_then(|()| fs::create_dir(&directory))
-        .with_context(|| format!("cannot create {}", directory.display()))?;
-
-    let server = MachineServer::start(plan, options, scenario.infrastructure.zones)?;
-    let (shards, measurements) = Default::default();
-    let mut run = MachineRun { plan, options, scenario, clock, server, shards, measurements };
-    let shard_paths = run.spawn_shards()?;
-    let (start_us, end_us) = (scenario.get_warmup_end_us(), scenario.get_measurement_end_us());
-    let probes = StallProbes::start(clock, start_us, end_us, &directory).context("cannot start the stall probes")?;
-    let client = ApiClient::new(plan.get_api_address(index), &options.api_key);
-    let scraper = spawn_scraper(client.clone(), clock, start_us, end_us, directory.join("metrics.txt"));
-    run.execute_steps()?;
-    run.wait_for_last_match(&client)?;
-    let MachineRun { server, mut measurements, .. } = run;
-    drop(server);
-
-    measurements.counters.merge(&scraper.join().expect("the scraper does not panic"));
-    match probes.finish() {
-        Ok(stalls) => measurements.stalls = stalls,
-        Err(error) => measurements.harness_failures.push(format!("a stall probe failed: {error}")),
+    let is_coordinator = index == plan.get_coordinator_index();
+    if is_coordinator {
+        spawn_coordinator(plan, options.start_timeout_us)?;
     }
-    let (result, incidents) = evaluate_shards(plan, scenario, &shard_paths)?;
-    MachineResult::new(plan.clone(), index, measurements, result, incidents).write(&options.output_path)
+    let result = CoordinatorLink::start(plan, index).and_then(|link| {
+        let result = run_with_link(plan, options, &link);
+        if let Err(error) = &result {
+            link.report_failure(&format!("{error:#}"));
+            link.report_stage(Stage::Finished);
+            std::thread::sleep(Duration::from_micros(get_lead_us(plan)));
+        }
+        result
+    });
+    if is_coordinator {
+        // The other machines have yet to hear of the last decision.
+        std::thread::sleep(Duration::from_micros(get_lead_us(plan)));
+    }
+    result
+}
+
+fn run_with_link(plan: &RegionPlan, options: &MachineOptions, link: &CoordinatorLink) -> Result<()> {
+    let (index, scenario) = (options.machine_index, &plan.run.parse_scenario()?);
+    let run_id = wait_for_server_start(plan, options, link)?;
+    let directory = &options.work_directory.join(format!("region-{}-{index}", run_id / 1_000_000));
+    fs::create_dir_all(&options.work_directory)
+        .and_then(|()| fs::create_dir(directory))
+        .with_context(|| format!("cannot create {}", directory.display()))?;
+    let server_start_unix_us = link.convert_time(run_id);
+    let server_clock = ScenarioClock::new(server_start_unix_us);
+    server_clock.sleep_until(0);
+    let client = ApiClient::new(plan.get_api_address(index), &options.api_key);
+    let mut run = MachineRun {
+        plan,
+        options,
+        scenario,
+        directory,
+        link,
+        server_clock,
+        server: MachineServer::start(plan, options, directory, scenario.infrastructure.zones)?,
+        scraper: ServerScraper::start(client, server_clock, directory.join("metrics.txt")),
+        shards: ShardProcesses::default(),
+        shard_paths: Vec::new(),
+        load_monitor: LoadMonitor::new(scenario),
+        process_counters: ProcessCounters::default(),
+        next_sample_us: 0,
+        measurements: Measurements { run_id, ..Measurements::default() },
+    };
+    let load_start_unix_us = run.wait_for_load_start()?;
+    load_start_unix_us.map_or(Ok(()), |start_unix_us| run.run_load(start_unix_us))?;
+    link.report_stage(Stage::Finished);
+
+    let load_start_unix_us = load_start_unix_us.unwrap_or(server_start_unix_us);
+    let MachineRun { server, scraper, shard_paths, mut measurements, .. } = run;
+    let log = fs::read(server.get_log_path()).context("cannot read the server's log")?;
+    drop(server);
+    measurements.log = LogSummary::parse(&String::from_utf8_lossy(&log), load_start_unix_us);
+    measurements.server_start_s = (server_start_unix_us as f64 - load_start_unix_us as f64) / 1e6;
+    measurements.ready_s = scraper.get_ready_us().map(|time_us| measurements.server_start_s + time_us as f64 / 1e6);
+    measurements.round_trip_us = link.get_median_round_trip_us();
+    measurements.series.server = scraper.finish();
+    measurements.series.shift_times(measurements.server_start_s);
+    let (result, phases, incidents) = evaluate_shards(plan, scenario, &shard_paths)?;
+    MachineResult::new(plan.clone(), index, measurements, result, phases, incidents).write(&options.output_path)
+}
+
+/// Returns that time on the coordinator's clock.
+fn wait_for_server_start(plan: &RegionPlan, options: &MachineOptions, link: &CoordinatorLink) -> Result<u64> {
+    // The coordinator may start a timeout later than this machine, and then waits as long for the others.
+    let deadline_us = get_unix_time_us() + 2 * options.start_timeout_us + get_lead_us(plan);
+    while get_unix_time_us() < deadline_us {
+        check_interruption()?;
+        let decisions = link.get_decisions();
+        match (decisions.stop_reason, decisions.server_start_us) {
+            (Some(reason), None) => bail!("the run did not start: {reason}"),
+            (_, Some(start_us)) => return Ok(start_us),
+            (None, None) => std::thread::sleep(Duration::from_micros(POLL_INTERVAL_US)),
+        }
+    }
+    bail!("the coordinator at {} did not answer within --start-timeout-s", plan.get_coordinator_address())
 }
 
 impl MachineRun<'_> {
-    /// Returns the paths of the shards' files.
-    fn spawn_shards(&mut self) -> Result<Vec<PathBuf>> {
+    /// Returns that time on this machine's wall clock, or `None` if the run has been stopped.
+    fn wait_for_load_start(&mut self) -> Result<Option<u64>> {
+        while self.measurements.stop_reason.is_none() {
+            self.poll_processes()?;
+            if self.scraper.get_ready_us().is_some() {
+                self.link.report_stage(Stage::Ready);
+            }
+            if let Some(start_us) = self.link.get_decisions().load_start_us {
+                return Ok(Some(self.link.convert_time(start_us)));
+            }
+            if self.server_clock.get_time_us() > self.options.start_timeout_us + 2 * get_lead_us(self.plan) {
+                self.measurements.stop_reason = Some("the coordinator did not start the load".into());
+            }
+        }
+        Ok(None)
+    }
+
+    fn run_load(&mut self, start_unix_us: u64) -> Result<()> {
+        let clock = ScenarioClock::new(start_unix_us);
+        self.spawn_shards(start_unix_us)?;
+        let probes = StallProbes::start(clock, self.directory).context("cannot start the stall probes")?;
+        self.inject_fault(clock)?;
+        self.wait_for_last_match(clock)?;
+        match probes.finish() {
+            Ok(stalls) => self.measurements.stalls = stalls,
+            Err(error) => self.measurements.harness_failures.push(format!("a stall probe failed: {error}")),
+        }
+        Ok(())
+    }
+
+    fn spawn_shards(&mut self, start_unix_us: u64) -> Result<()> {
         let Self { plan, options, .. } = *self;
         let first_index = options.machine_index * plan.shards_per_machine;
-        let spawn_shard = |shard_index| {
+        for shard_index in first_index..first_index + plan.shards_per_machine {
             let config = ShardConfig {
-                run: plan.run.clone(),
+                run: RunDescription::new(self.scenario, plan.run.size, plan.run.shard_count, start_unix_us),
                 shard_index,
                 api_addresses: vec![plan.get_api_address(plan.find_untargeted_machine(options.machine_index))],
                 api_key: options.api_key.clone(),
+                player_network: Default::default(),
                 record_directory: None,
-                output_path: options.get_run_directory(plan).join(format!("shard-{shard_index}.json")),
+                output_path: self.directory.join(format!("shard-{shard_index}.json")),
                 region: Some(plan.clone()),
             };
-            self.shards.spawn_shard(&options.program, &config, &[]).map(|()| config.output_path)
-        };
-        (first_index..first_index + plan.shards_per_machine).map(spawn_shard).collect()
-    }
-
-    fn execute_steps(&mut self) -> Result<()> {
-        let fault = self.plan.find_fault(self.options.machine_index);
-        let mut steps = vec![
-            (self.scenario.get_warmup_end_us(), Step::BeginMeasurement),
-            (self.scenario.get_measurement_end_us(), Step::EndMeasurement),
-        ];
-        steps.extend(fault.map(|fault| (fault.start_us, Step::InjectFault)));
-        steps.extend(fault.and_then(|fault| Some((fault.heal_us?, Step::HealFault))));
-        steps.retain(|(time_us, _)| *time_us < self.scenario.get_drain_end_us());
-        steps.sort_unstable();
-        for (time_us, step) in steps {
-            self.supervise_until(time_us)?;
-            match (step, fault) {
-                (Step::InjectFault, Some(fault)) => {
-                    self.server.inject_fault(fault.action);
-                    let lateness_us = self.clock.get_time_us().saturating_sub(time_us);
-                    if lateness_us > CLOCK_TOLERANCE_US / 2 {
-                        let failure = format!("its fault was injected {} ms late", lateness_us / 1000);
-                        self.measurements.harness_failures.push(failure);
-                    }
-                }
-                (Step::HealFault, Some(fault)) => self.server.heal_fault(fault.action)?,
-                _ => self.measurements.counters = self.read_counters()?.subtract(&self.measurements.counters),
-            }
+            self.shards.spawn_shard(&options.program, &config, &[])?;
+            self.shard_paths.push(config.output_path);
         }
         Ok(())
     }
 
-    fn supervise_until(&mut self, time_us: u64) -> Result<()> {
-        while self.clock.get_time_us() + 2 * POLL_INTERVAL_US < time_us {
+    /// Injects and heals this machine's fault, if it has one.
+    fn inject_fault(&mut self, clock: ScenarioClock) -> Result<()> {
+        let drain_end_us = self.scenario.get_drain_end_us();
+        let Some(fault) = self.plan.find_fault(self.options.machine_index) else { return Ok(()) };
+        if fault.start_us >= drain_end_us || !self.supervise_until(clock, fault.start_us)? {
+            return Ok(());
+        }
+        self.server.inject_fault(fault.action);
+        let lateness_us = clock.get_time_us().saturating_sub(fault.start_us);
+        if lateness_us > CLOCK_TOLERANCE_US / 2 {
+            self.measurements.harness_failures.push(format!("its fault was injected {} ms late", lateness_us / 1000));
+        }
+        match fault.heal_us.filter(|heal_us| *heal_us < drain_end_us) {
+            Some(heal_us) if self.supervise_until(clock, heal_us)? => self.server.heal_fault(fault.action),
+            _ => Ok(()),
+        }
+    }
+
+    /// Returns false if the run is stopped before `time_us`.
+    fn supervise_until(&mut self, clock: ScenarioClock, time_us: u64) -> Result<bool> {
+        while clock.get_time_us() + SAMPLE_INTERVAL_US < time_us {
+            if self.measurements.stop_reason.is_some() {
+                return Ok(false);
+            }
             self.poll_processes()?;
         }
-        self.clock.sleep_until(time_us);
-        Ok(())
+        clock.sleep_until(time_us);
+        Ok(true)
     }
 
     /// Sleeps for one interval, and returns whether all shards have finished.
     fn poll_processes(&mut self) -> Result<bool> {
-        std::thread::sleep(std::time::Duration::from_micros(POLL_INTERVAL_US));
+        std::thread::sleep(Duration::from_micros(POLL_INTERVAL_US));
         check_interruption()?;
-        let measurements = &mut self.measurements;
-        measurements.max_server_rss_bytes =
-            measurements.max_server_rss_bytes.max(self.server.read_usage().resident_bytes);
-        match self.server.poll_unplanned_exit() {
-            Some(exit) if self.clock.get_time_us() == 0 => bail!("{exit}"),
-            exit => measurements.unplanned_exits.extend(exit),
+        if self.server_clock.get_time_us() >= self.next_sample_us {
+            self.record_sample()?;
+        }
+        if let Some(exit) = self.server.poll_unplanned_exit() {
+            self.link.report_failure(&exit);
+            self.measurements.unplanned_exits.push(exit);
+        }
+        if let Some(failure) = self.load_monitor.find_failure(self.shards.get_progress()) {
+            self.link.report_failure(&failure);
+        }
+        if let (None, Some(reason)) = (&self.measurements.stop_reason, self.link.get_decisions().stop_reason) {
+            self.measurements.stop_reason = Some(reason);
+            self.shards.request_stop();
         }
         self.shards.poll_completion()
     }
 
     /// The server has replicas of other machines' rooms, so it outlasts those too.
-    fn wait_for_last_match(&mut self, client: &ApiClient) -> Result<()> {
-        let drain_end_us = self.scenario.get_drain_end_us();
+    fn wait_for_last_match(&mut self, clock: ScenarioClock) -> Result<()> {
+        let mut end_us = self.scenario.get_drain_end_us();
         while !self.poll_processes()? {
-            let is_overdue = self.clock.get_time_us() > drain_end_us + SHARD_EXIT_TIMEOUT_US;
-            ensure!(
-                !is_overdue,
-                "a load generator shard still runs {} s after the drain",
-                SHARD_EXIT_TIMEOUT_US / 1_000_000
-            );
-        }
-        // A room that lost a creation race stays live without players, so the clients' silence counts as well.
-        let mut previous_count = None;
-        while self.clock.get_time_us() < drain_end_us
-            && let Ok(text) = client.fetch_metrics()
-            && sum_series(&text, "framelog_live_replicas") > Some(0)
-        {
-            let datagram_count = sum_series(&text, "framelog_client_received_datagrams_total");
-            if std::mem::replace(&mut previous_count, datagram_count) == datagram_count {
-                return Ok(());
+            if self.measurements.stop_reason.is_some() {
+                end_us = end_us.min(clock.get_time_us());
             }
-            self.supervise_until(self.clock.get_time_us() + LINGER_US)?;
+            let (is_overdue, timeout_s) =
+                (clock.get_time_us() > end_us + SHARD_EXIT_TIMEOUT_US, SHARD_EXIT_TIMEOUT_US / 1_000_000);
+            ensure!(!is_overdue, "a load generator shard still runs {timeout_s} s after the end of the run");
         }
-        self.supervise_until(self.clock.get_time_us() + LINGER_US)
+        self.link.report_stage(Stage::Finished);
+        while clock.get_time_us() < end_us
+            && self.measurements.stop_reason.is_none()
+            && !self.link.get_decisions().is_finished
+        {
+            self.poll_processes()?;
+        }
+        Ok(())
     }
 
-    fn read_counters(&self) -> Result<Counters> {
-        let (mut counters, traffic) = (Counters::read_kernel_counters()?, self.shards.get_progress().remote_traffic);
-        counters.add("server_cpu_us", self.server.read_usage().cpu_time_us);
-        counters.add("generator_cpu_us", self.shards.read_cpu_time_us());
-        counters.add("remote_player_datagrams", traffic.datagram_count);
-        counters.add("remote_player_bytes", traffic.byte_count);
-        Ok(counters)
+    fn record_sample(&mut self) -> Result<()> {
+        let (time_us, mut sample) = (self.server_clock.get_time_us(), Counters::read_kernel_counters()?);
+        if let Some(process_id) = self.server.get_process_id() {
+            sample.add("current_server_rss_mib", self.process_counters.read_process("server", process_id) >> 20);
+            self.process_counters.read_server_threads(process_id);
+        }
+        self.shards
+            .iter_process_ids()
+            .for_each(|process_id| _ = self.process_counters.read_process("generator", process_id));
+        self.process_counters.add_sums(&mut sample);
+        let progress = self.shards.get_progress();
+        sample.add("delivered_frames", progress.delivered_frame_count);
+        sample.add("remote_player_datagrams", progress.remote_traffic.datagram_count);
+        sample.add("remote_player_bytes", progress.remote_traffic.byte_count);
+        self.measurements.series.system.push_sample(time_us, &sample);
+        self.next_sample_us = (time_us + 1).next_multiple_of(SAMPLE_INTERVAL_US);
+        Ok(())
     }
 }
 
 /// Checks the shards' files in parallel, and deletes them.
-fn evaluate_shards(plan: &RegionPlan, scenario: &Scenario, paths: &[PathBuf]) -> Result<(ShardResult, Incidents)> {
+fn evaluate_shards(
+    plan: &RegionPlan,
+    scenario: &Scenario,
+    paths: &[PathBuf],
+) -> Result<(ShardResult, Vec<PhaseSamples>, Incidents)> {
     let timeline = &plan.build_timeline();
     let evaluate_file = |path: &PathBuf| -> Result<_> {
         let record = ShardFile::read_record(path).with_context(|| format!("cannot use {}", path.display()))?;
         fs::remove_file(path)?;
-        Ok((record.evaluate(scenario, timeline), record.find_incidents(scenario, timeline)))
+        let phases = record.measure_phases(scenario, timeline);
+        Ok((record.evaluate(scenario, timeline), phases, record.find_incidents(scenario, timeline)))
     };
     std::thread::scope(|scope| {
-        let (mut merged_result, mut merged_incidents) = (ShardResult::default(), Incidents::default());
+        let (mut merged_result, mut merged_phases, mut merged_incidents) =
+            (ShardResult::default(), Vec::new(), Incidents::default());
         for thread in Vec::from_iter(paths.iter().map(|path| scope.spawn(|| evaluate_file(path)))) {
-            let (result, incidents) = thread.join().expect("the evaluation panicked")?;
+            let (result, phases, incidents) = thread.join().expect("the evaluation panicked")?;
             merged_result.merge(result);
+            phases.into_iter().for_each(|phase| PhaseSamples::merge_into(&mut merged_phases, phase));
             merged_incidents.merge(incidents);
         }
-        Ok((merged_result, merged_incidents))
+        Ok((merged_result, merged_phases, merged_incidents))
     })
 }

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::RunDescription;
 
-/// The most by which two machines' clocks may differ, together with the lateness of an injection.
+/// The most by which two machines' estimates of the start time may differ, together with the lateness of an injection.
 pub(super) const CLOCK_TOLERANCE_US: u64 = 150_000;
 const MIN_HOST_COUNT: usize = 3;
 const MAX_THREAD_COUNT: u16 = 64;
@@ -22,7 +22,6 @@ const API_PORT_OFFSET: u16 = 200;
 pub struct RegionOptions {
     pub hosts: Vec<Ipv4Addr>,
     pub first_port: u16,
-    pub start_unix_us: u64,
     pub rooms_per_machine: Option<usize>,
     pub thread_count: Option<u16>,
     pub shards_per_machine: Option<usize>,
@@ -41,7 +40,7 @@ pub(super) enum FaultAction {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub(super) struct PlannedFault {
-    kind: String,
+    pub kind: String,
     expect: Expectation,
     pub action: FaultAction,
     pub targets: Vec<usize>,
@@ -51,6 +50,7 @@ pub(super) struct PlannedFault {
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RegionPlan {
+    /// Its start time is 0: the coordinator decides the real one.
     pub(super) run: RunDescription,
     pub(super) hosts: Vec<Ipv4Addr>,
     first_port: u16,
@@ -87,7 +87,7 @@ impl RegionPlan {
         ensure!(rooms_per_machine > 0 && shards_per_machine > 0, "--rooms-per-machine and --shards must be at least 1");
         let size = Size { servers: host_count, rooms: rooms_per_machine * host_count, ..size };
         let mut plan = Self {
-            run: RunDescription::new(scenario, size, shards_per_machine * host_count, options.start_unix_us),
+            run: RunDescription::new(scenario, size, shards_per_machine * host_count, 0),
             hosts: options.hosts,
             first_port,
             thread_count,
@@ -177,6 +177,16 @@ impl RegionPlan {
         (self.hosts[machine_index], self.first_port + API_PORT_OFFSET).into()
     }
 
+    /// The coordinator is on a host that is no fault's target, and in a large cluster no seed.
+    pub(super) fn get_coordinator_index(&self) -> usize {
+        self.find_untargeted_machine(self.hosts.len() / 2)
+    }
+
+    /// It is the UDP port with the number of the API's TCP port.
+    pub(super) fn get_coordinator_address(&self) -> SocketAddr {
+        self.get_api_address(self.get_coordinator_index())
+    }
+
     /// Returns the timeline of the planned faults. A machine that injects one late fails the run.
     pub(super) fn build_timeline(&self) -> Timeline {
         let describe_server = |index| {
@@ -213,7 +223,6 @@ pub(super) mod tests {
         let options = RegionOptions {
             hosts: (1..=host_count).map(|index| Ipv4Addr::from_bits(0x7f00_0000 + index)).collect(),
             first_port: 7700,
-            start_unix_us: 0,
             rooms_per_machine: None,
             thread_count: None,
             shards_per_machine: None,

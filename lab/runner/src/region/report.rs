@@ -1,18 +1,28 @@
 //! One report from the files of all machines.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::fmt;
 use std::path::PathBuf;
 
 use anyhow::{Context, Result, ensure};
-use framelog_record::{Report, ShardResult, Timeline};
+use framelog_record::{PhaseSamples, Report, ShardResult, Timeline};
+use framelog_scenario::Scenario;
 use serde::Serialize;
 
 use super::RegionPlan;
-use super::attribution::{Attribution, LocatedIncident, group_failovers};
+use super::attribution::{Attribution, LocatedIncident, describe_incident, group_failovers};
 use super::counters::{Counters, INTERFACE_PREFIX};
+use super::log_summary::describe_logs;
 use super::machine_result::{MachineResult, Measurements};
+use super::phase_table::{PhaseInputs, PhaseTable};
+use super::plot;
+use super::series::Window;
 use super::stall_probes::{MIN_STALL_US, MachineStalls, StallTimes};
+
+const MAX_DESCRIBED_GAP_COUNT: usize = 10;
+/// A machine's longest gaps are mostly of one cause.
+const MAX_DESCRIBED_GAPS_PER_MACHINE: usize = 2;
 
 /// The checker's report, and what only a region test measures.
 #[derive(Serialize)]
@@ -20,6 +30,8 @@ pub struct RegionReport {
     #[serde(flatten)]
     pub report: Report,
     region: RegionFigures,
+    #[serde(skip)]
+    machines: BTreeMap<usize, Measurements>,
 }
 
 #[derive(Serialize)]
@@ -41,6 +53,12 @@ struct RegionFigures {
     healthy_stall_max_ms: Option<u64>,
     unprovoked_failover_count: usize,
     unprovoked_failovers: Attribution,
+    /// The longest gaps between frames, with their rooms and machines.
+    longest_gaps: Vec<String>,
+    log_events: Vec<String>,
+    phases: PhaseTable,
+    /// The times of the faults and the client events, in seconds since the start of the load.
+    event_times_s: Vec<f64>,
 }
 
 #[derive(Serialize)]
@@ -62,15 +80,23 @@ struct StallFigures {
 struct MergedMachines {
     measurements: BTreeMap<usize, Measurements>,
     result: ShardResult,
+    phases: BTreeMap<usize, Vec<PhaseSamples>>,
     totals: Counters,
+    gaps: Vec<(u64, LocatedIncident)>,
     stalls: Vec<LocatedIncident>,
     leader_changes: Vec<LocatedIncident>,
 }
 
 impl MergedMachines {
-    fn add_machine(&mut self, machine: MachineResult) -> Result<()> {
-        let MachineResult { machine_index, measurements, result, incidents, .. } = machine;
-        self.totals.merge(&measurements.counters);
+    fn add_machine(&mut self, machine: MachineResult, measured_window: Window) -> Result<()> {
+        let MachineResult { machine_index, measurements, result, phases, incidents, .. } = machine;
+        self.totals.merge(&measurements.series.compute_totals(measured_window));
+        self.totals.merge(&measurements.incident_counts);
+        self.phases.insert(machine_index, phases);
+        let gaps = incidents.gaps.into_iter().take(MAX_DESCRIBED_GAPS_PER_MACHINE);
+        self.gaps.extend(gaps.map(|(duration_us, gap)| (duration_us, (machine_index, gap))));
+        self.gaps.sort_by_key(|(duration_us, _)| Reverse(*duration_us));
+        self.gaps.truncate(MAX_DESCRIBED_GAP_COUNT);
         ensure!(
             self.measurements.insert(machine_index, measurements).is_none(),
             "machine {machine_index} is given twice"
@@ -85,16 +111,20 @@ impl MergedMachines {
     }
 
     /// Returns the planned timeline, with what the machines measured and what went wrong on them.
-    fn complete_timeline(&self, plan: &RegionPlan) -> Timeline {
+    fn complete_timeline(&self, plan: &RegionPlan, measured_window: Window) -> Timeline {
         let mut timeline = plan.build_timeline();
         timeline.false_suspicion_count = Some(self.totals.get("false_suspicions"));
+        let stop_reason = self.measurements.values().find_map(|machine| machine.stop_reason.as_ref());
+        timeline.harness_failures.extend(stop_reason.map(|reason| format!("the run was stopped: {reason}")));
         for (index, server) in timeline.servers.iter_mut().enumerate() {
             let Some(machine) = self.measurements.get(&index) else {
                 timeline.harness_failures.push(format!("the file of machine {index} is missing"));
                 continue;
             };
-            server.cpu_time_us = Some(machine.counters.get("server_cpu_us"));
-            server.rss_samples = vec![(0, machine.max_server_rss_bytes)];
+            let cpu_times_ms =
+                ["server_user_ms", "server_kernel_ms"].map(|name| machine.series.get_increase(name, measured_window));
+            server.cpu_time_us = Some((1000.0 * cpu_times_ms.iter().sum::<f64>()) as u64);
+            server.rss_samples = vec![(0, machine.series.get_max("current_server_rss_mib") << 20)];
             server.unplanned_exits = machine.unplanned_exits.clone();
             timeline
                 .harness_failures
@@ -103,33 +133,46 @@ impl MergedMachines {
         timeline
     }
 
-    fn compute_cpu_share(&self, plan: &RegionPlan, consumer: &str) -> Option<Spread> {
+    fn compute_cpu_share(&self, plan: &RegionPlan, names: &[&str], window: Window) -> Option<Spread> {
         let machines = self.measurements.iter().filter(|(index, _)| plan.find_fault(**index).is_none());
-        let get_share = |counters: &Counters| {
-            counters.get(&format!("{consumer}_cpu_us")) as f64 / counters.get("total_cpu_us").max(1) as f64
-        };
-        let mut shares = Vec::from_iter(machines.map(|(index, machine)| (get_share(&machine.counters), *index)));
+        let mut shares =
+            Vec::from_iter(machines.map(|(index, machine)| (machine.series.get_cpu_share(names, window), *index)));
         shares.sort_by(|left, right| left.0.total_cmp(&right.0));
         let &(max, max_machine_index) = shares.last()?;
         Some(Spread { median: shares[shares.len() / 2].0, max, max_machine_index })
     }
 
-    fn compute_figures(&self, plan: &RegionPlan, duration_s: f64, end_us: u64) -> RegionFigures {
+    fn compute_figures(&self, plan: &RegionPlan, scenario: &Scenario) -> RegionFigures {
+        let (window, end_us) = (get_measured_window(scenario), scenario.get_measurement_end_us());
         let indices = 0..plan.hosts.len();
         let get_stalls =
             |index| self.measurements.get(&index).map(|machine| machine.stalls.clone()).unwrap_or_default();
         let machine_stalls: Vec<MachineStalls> = indices.clone().map(get_stalls).collect();
         let failovers = group_failovers(self.leader_changes.clone());
-        let consumers = ["server", "generator", "machine", "steal"].into_iter();
+        let consumers = [
+            ("server", &["server_user", "server_kernel"][..]),
+            ("generator", &["generator_user", "generator_kernel"]),
+            ("machine", &["machine_user", "machine_kernel"]),
+            ("steal", &["machine_stolen"]),
+        ];
+        let describe_gap = |(duration_us, gap): &(u64, LocatedIncident)| {
+            format!("{} ms in {}", duration_us / 1000, describe_incident(gap, &machine_stalls))
+        };
+        let event_times_us = scenario.client_events.iter().map(|event| scenario.get_time_us(event.at_s));
+        let event_times_us = event_times_us.chain(plan.faults.iter().map(|fault| fault.start_us));
+        let inputs = PhaseInputs { plan, machines: &self.measurements, phases: &self.phases, stalls: &machine_stalls };
         RegionFigures {
             machine_count: indices.len(),
             missing_machines: indices.filter(|index| !self.measurements.contains_key(index)).collect(),
             fault_target_count: plan.count_fault_targets(),
             rooms_per_fault_target: plan.fault_target_room_count,
             rooms_per_other_machine: plan.get_untargeted_room_count(),
-            duration_s,
+            duration_s: scenario.duration_s,
             totals: self.totals.clone(),
-            cpu_shares: consumers.filter_map(|name| Some((name, self.compute_cpu_share(plan, name)?))).collect(),
+            cpu_shares: consumers
+                .into_iter()
+                .filter_map(|(consumer, names)| Some((consumer, self.compute_cpu_share(plan, names, window)?)))
+                .collect(),
             scheduling_stalls: StallFigures::new(machine_stalls.iter().map(|stalls| &stalls.scheduling)),
             disk_stalls: StallFigures::new(machine_stalls.iter().map(|stalls| &stalls.disk)),
             stalled_rooms: Attribution::new(self.stalls.iter(), &machine_stalls, end_us),
@@ -141,8 +184,16 @@ impl MergedMachines {
             healthy_stall_max_ms: self.stalls.iter().map(|(_, stall)| (stall.end_us - stall.start_us) / 1000).max(),
             unprovoked_failover_count: failovers.len(),
             unprovoked_failovers: Attribution::new(failovers.iter(), &machine_stalls, end_us),
+            longest_gaps: self.gaps.iter().map(describe_gap).collect(),
+            log_events: describe_logs(self.measurements.iter().map(|(index, machine)| (*index, &machine.log))),
+            phases: PhaseTable::new(&inputs),
+            event_times_s: event_times_us.map(|time_us| time_us as f64 / 1e6).collect(),
         }
     }
+}
+
+fn get_measured_window(scenario: &Scenario) -> Window {
+    Window::from_us(scenario.get_warmup_end_us(), scenario.get_measurement_end_us())
 }
 
 impl StallFigures {
@@ -158,24 +209,35 @@ impl StallFigures {
 impl RegionReport {
     /// Reads the files of distinct machines of one run. A missing machine fails the report.
     pub fn merge_files(paths: &[PathBuf]) -> Result<Self> {
-        let (mut merged, mut first_plan) = (MergedMachines::default(), None);
+        let first = MachineResult::read(paths.first().context("there are no machine files to merge")?)?;
+        let (plan, scenario) = (&first.plan, first.plan.run.parse_scenario()?);
+        let (mut merged, window) = (MergedMachines::default(), get_measured_window(&scenario));
         for path in paths {
             let machine = MachineResult::read(path)?;
             ensure!(
-                *first_plan.get_or_insert_with(|| machine.plan.clone()) == machine.plan,
+                machine.plan == *plan && machine.measurements.run_id == first.measurements.run_id,
                 "the scenario, hosts, options or start time of {} differ from the first file's",
                 path.display()
             );
-            merged.add_machine(machine)?;
+            merged.add_machine(machine, window)?;
         }
-        let plan = first_plan.context("there are no machine files to merge")?;
-        let (scenario, timeline) = (plan.run.parse_scenario()?, merged.complete_timeline(&plan));
-        let region = merged.compute_figures(&plan, scenario.duration_s, scenario.get_measurement_end_us());
-        Ok(Self { report: Report::new(&scenario, &plan.run.size, &timeline, merged.result), region })
+        let (timeline, region) = (merged.complete_timeline(plan, window), merged.compute_figures(plan, &scenario));
+        let report = Report::new(&scenario, &plan.run.size, &timeline, merged.result);
+        Ok(Self { report, region, machines: merged.measurements })
+    }
+
+    /// Returns an SVG image of the machines' time series.
+    pub fn draw_plot(&self) -> Result<String> {
+        plot::draw_plot(&self.machines, &self.region.event_times_s)
+    }
+
+    /// Returns those series as CSV, with a row for each machine and second.
+    pub fn format_series(&self) -> String {
+        plot::format_series(&self.machines)
     }
 
     fn format_rooms(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        let (Self { report, region }, totals) = (self, &self.region.totals);
+        let (Self { report, region, .. }, totals) = (self, &self.region.totals);
         let format_value = |value: Option<f64>| value.map_or("-".into(), |value| format!("{value:.0}"));
         let live_rooms = format_value(report.metrics.get("mean_live_rooms"));
         let frame_rate = format_value(report.metrics.get("delivered_frames").map(|count| count / region.duration_s));
@@ -263,8 +325,9 @@ impl RegionReport {
             ),
         ];
         for name in totals.iter_interface_names() {
-            let traffic = ["packets", "bytes"].map(|unit| totals.get(&format!("{INTERFACE_PREFIX}{name}.sent_{unit}")));
-            rows.push((format!("sent on {name}, with headers"), traffic));
+            let [packet_count, kilobyte_count] =
+                ["packets", "kilobytes"].map(|unit| totals.get(&format!("{INTERFACE_PREFIX}{name}.sent_{unit}")));
+            rows.push((format!("sent on {name}, with headers"), [packet_count, 1000 * kilobyte_count]));
         }
         rows.into_iter().try_for_each(|(label, traffic)| {
             let [datagram_rate, byte_rate] = traffic.map(|count| count as f64 / self.region.duration_s);
@@ -290,6 +353,13 @@ impl fmt::Display for RegionReport {
         }
         self.format_rooms(formatter)?;
         self.format_machines(formatter)?;
-        self.format_traffic(formatter)
+        self.format_traffic(formatter)?;
+        for (title, lines) in
+            [("The longest gaps between frames", &region.longest_gaps), ("The servers' logs", &region.log_events)]
+        {
+            writeln!(formatter, "\n{title}:")?;
+            lines.iter().try_for_each(|line| writeln!(formatter, "  {line}"))?;
+        }
+        write!(formatter, "\n{}", region.phases)
     }
 }

@@ -1,7 +1,7 @@
 //! This machine's server, and the fault that hits it.
 
 use std::fs::{self, File};
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 
 use anyhow::{Context, Result};
@@ -9,7 +9,7 @@ use rustix::process::Signal;
 
 use super::plan::FaultAction;
 use super::{MachineOptions, RegionPlan};
-use crate::{ChildProcess, ResourceUsage};
+use crate::ChildProcess;
 
 const SEED_COUNT: usize = 3;
 /// The capacity over the mean load. Admission keeps a third as the reserve, and the load varies with the churn.
@@ -19,27 +19,31 @@ const MIN_ROOMS_PER_THREAD: usize = 50;
 pub(super) struct MachineServer<'a> {
     plan: &'a RegionPlan,
     options: &'a MachineOptions,
+    directory: &'a Path,
     zone_count: usize,
     /// `None` after an exit.
     child: Option<ChildProcess>,
-    /// That of the processes before `child`.
-    earlier_cpu_time_us: u64,
 }
 
 impl<'a> MachineServer<'a> {
     /// Starts the server with an empty data directory.
-    pub fn start(plan: &'a RegionPlan, options: &'a MachineOptions, zone_count: usize) -> Result<Self> {
-        let mut server = Self { plan, options, zone_count, child: None, earlier_cpu_time_us: 0 };
+    pub fn start(
+        plan: &'a RegionPlan,
+        options: &'a MachineOptions,
+        directory: &'a Path,
+        zone_count: usize,
+    ) -> Result<Self> {
+        let mut server = Self { plan, options, directory, zone_count, child: None };
         server.spawn_process()?;
         Ok(server)
     }
 
     fn get_data_directory(&self) -> PathBuf {
-        self.options.get_run_directory(self.plan).join("data")
+        self.directory.join("data")
     }
 
     pub fn get_log_path(&self) -> PathBuf {
-        self.options.get_run_directory(self.plan).join("server.log")
+        self.directory.join("server.log")
     }
 
     fn spawn_process(&mut self) -> Result<()> {
@@ -58,6 +62,7 @@ impl<'a> MachineServer<'a> {
             .arg(format!("--threads={}", plan.thread_count))
             .arg(format!("--max-rooms-per-thread={}", room_capacity.max(MIN_ROOMS_PER_THREAD)))
             .arg("--colocated-players=true")
+            .arg("--log-format=json")
             .arg("--data-directory")
             .arg(self.get_data_directory())
             .env("FRAMELOG_API_KEY", &self.options.api_key)
@@ -73,14 +78,9 @@ impl<'a> MachineServer<'a> {
         self.child.iter_mut().for_each(|child| child.send_signal(signal));
     }
 
-    fn kill_process(&mut self) {
-        self.earlier_cpu_time_us = self.read_usage().cpu_time_us;
-        self.child = None;
-    }
-
     pub fn inject_fault(&mut self, action: FaultAction) {
         match action {
-            FaultAction::Crash { is_silent: false, .. } => self.kill_process(),
+            FaultAction::Crash { is_silent: false, .. } => self.child = None,
             _ => self.send_signal(Signal::STOP),
         }
     }
@@ -90,7 +90,7 @@ impl<'a> MachineServer<'a> {
             self.send_signal(Signal::CONT);
             return Ok(());
         };
-        self.kill_process();
+        self.child = None;
         if has_empty_disk {
             fs::remove_dir_all(self.get_data_directory()).context("cannot empty the data directory")?;
         }
@@ -99,18 +99,15 @@ impl<'a> MachineServer<'a> {
 
     /// Returns a description of an exit that no fault asked for, once.
     pub fn poll_unplanned_exit(&mut self) -> Option<String> {
-        let cpu_time_us = self.read_usage().cpu_time_us;
         let status = self.child.as_mut()?.poll_exit()?;
-        (self.child, self.earlier_cpu_time_us) = (None, cpu_time_us);
+        self.child = None;
         let log = fs::read_to_string(self.get_log_path()).unwrap_or_default();
         let last_lines = Vec::from_iter(log.lines().skip(log.lines().count().saturating_sub(3)));
         Some(format!("the server ended with {status}: {}", last_lines.join(" ")))
     }
 
-    /// The CPU time covers all of the server's processes so far.
-    pub fn read_usage(&self) -> ResourceUsage {
-        let usage = self.child.as_ref().and_then(ChildProcess::read_usage).unwrap_or_default();
-        ResourceUsage { cpu_time_us: usage.cpu_time_us + self.earlier_cpu_time_us, ..usage }
+    pub fn get_process_id(&self) -> Option<u32> {
+        self.child.as_ref().map(ChildProcess::get_pid)
     }
 }
 

@@ -84,6 +84,14 @@ impl DatagramSocket for FaultySocket {
         self.send_due_datagrams(now)
     }
 
+    fn poll_receive_queue(&mut self) {
+        self.socket.poll_receive_queue();
+    }
+
+    fn limit_receive_queue(&mut self, datagram_count: Option<usize>) {
+        self.socket.limit_receive_queue(datagram_count);
+    }
+
     fn get_local_address(&self) -> SocketAddr {
         self.socket.get_local_address()
     }

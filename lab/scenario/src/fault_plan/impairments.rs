@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Distribution, FaultDirection, RandomStream};
+use crate::{Distribution, FaultDirection, LinkLimit, RandomStream};
 
 /// The other end of a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -60,6 +60,7 @@ pub enum Impairment {
     SlowDisk { fsync_ms: Distribution },
     DiskError { errno: i32 },
     CpuThrottle(CpuQuota),
+    LinkLimit(LinkLimit),
 }
 
 /// Everything that currently impairs one server, oldest first. It outlasts restarts of that server.
@@ -113,6 +114,14 @@ impl Impairments {
     pub fn get_cpu_quota(&self) -> Option<CpuQuota> {
         self.0.iter().rev().find_map(|impairment| match impairment {
             Impairment::CpuThrottle(quota) => Some(*quota),
+            _ => None,
+        })
+    }
+
+    /// Returns the limit that replaces the scenario's `simulated_machines.link`.
+    pub fn get_link_limit(&self) -> Option<LinkLimit> {
+        self.0.iter().rev().find_map(|impairment| match impairment {
+            Impairment::LinkLimit(limit) => Some(*limit),
             _ => None,
         })
     }

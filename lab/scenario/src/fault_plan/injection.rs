@@ -181,6 +181,7 @@ impl FaultPlan {
             }
             FaultKind::SlowDisk { fsync_ms } => return Some(Impairment::SlowDisk { fsync_ms }),
             FaultKind::DiskError { errno, .. } => return Some(Impairment::DiskError { errno: errno as i32 }),
+            FaultKind::LimitLink { link } => return Some(Impairment::LinkLimit(link)),
             FaultKind::CpuThrottle { quota_ms, period_ms } => {
                 let (quota_us, period_us) = (convert_ms_to_us(quota_ms).max(1), convert_ms_to_us(period_ms).max(1));
                 return Some(Impairment::CpuThrottle(CpuQuota { quota_us, period_us }));

@@ -2,10 +2,12 @@
 //!
 //! Noise is no fault. It opens no window, so it excuses no stall and hides no sample.
 
+use std::ops::Range;
+
 use serde::{Deserialize, Serialize};
 
 use super::{FaultPlan, Impairment, Process, Step};
-use crate::{Distribution, Scenario};
+use crate::{Distribution, RandomStream, Scenario};
 
 /// Stands for the occurrence that owns a pause or an impairment of the noise.
 const NOISE_OWNER: usize = usize::MAX;
@@ -24,6 +26,19 @@ pub struct NoiseSource {
     /// From the end of one event to the start of the next.
     pub interval_s: Distribution,
     pub duration_ms: Distribution,
+}
+
+impl NoiseSource {
+    /// Returns the events from time 0 until `end_us`, in order.
+    pub fn draw_events_us(&self, mut stream: RandomStream, end_us: u64) -> Vec<Range<u64>> {
+        let (mut events_us, mut start_us) = (Vec::new(), self.interval_s.sample_s_as_us(&mut stream));
+        while start_us < end_us {
+            let event_end_us = end_us.min(start_us + self.duration_ms.sample_ms_as_us(&mut stream));
+            events_us.push(start_us..event_end_us);
+            start_us = event_end_us + self.interval_s.sample_s_as_us(&mut stream).max(1);
+        }
+        events_us
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,12 +65,9 @@ impl FaultPlan {
         for (kind, source) in [(NoiseKind::Pause, pause), (NoiseKind::SlowSync, slow_sync)] {
             let Some(source) = source else { continue };
             for server in 0..self.servers.len() {
-                let mut stream = scenario.derive_stream("noise", server as u64).derive_index(kind as u64);
-                let mut start_us = source.interval_s.sample_s_as_us(&mut stream);
-                while start_us < self.end_us {
-                    let duration_us = source.duration_ms.sample_ms_as_us(&mut stream).min(self.end_us - start_us);
-                    self.schedule_step(start_us, Step::BeginNoise { kind, server, duration_us });
-                    start_us += duration_us + source.interval_s.sample_s_as_us(&mut stream).max(1);
+                let stream = scenario.derive_stream("noise", server as u64).derive_index(kind as u64);
+                for Range { start, end } in source.draw_events_us(stream, self.end_us) {
+                    self.schedule_step(start, Step::BeginNoise { kind, server, duration_us: end - start });
                 }
             }
         }

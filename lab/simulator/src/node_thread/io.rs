@@ -4,9 +4,9 @@ use std::collections::VecDeque;
 use std::io;
 use std::net::SocketAddr;
 
-use framelog_cluster::ApiRequest;
+use framelog_cluster::{ApiRequest, RegistryCommand, RegistryEvent};
 use framelog_file_queue::FileJob;
-use framelog_node::{Driver, Io, Node};
+use framelog_node::{Driver, Io, Node, Step};
 use framelog_protocol::{DatagramQueue, NodeId, prefetch};
 use framelog_wal::{Batch, BatchGroup};
 use rustc_hash::FxHashMap;
@@ -17,6 +17,7 @@ use crate::cpu::{Throttle, Work};
 use crate::network::{ApiCaller, Datagram, Message, Network};
 use crate::server::{ServerLink, ServerSettings};
 use crate::usage::ServerUsage;
+use crate::wal_writer::WalWriter;
 
 /// What a queued datagram costs the kernel besides its payload.
 const DATAGRAM_OVERHEAD_BYTES: usize = 700;
@@ -30,12 +31,14 @@ const DISK_BYTES_PER_US: u64 = 125;
 pub(crate) struct SocketQueue {
     datagrams: VecDeque<Datagram>,
     used_bytes: usize,
+    max_datagram_count: Option<usize>,
 }
 
 impl SocketQueue {
     /// Returns false if the buffer of `buffer_bytes` is full.
     pub fn push_datagram(&mut self, datagram: Datagram, buffer_bytes: usize) -> bool {
-        let has_space = self.used_bytes < buffer_bytes;
+        let has_space =
+            self.used_bytes < buffer_bytes && self.max_datagram_count.is_none_or(|count| self.datagrams.len() < count);
         if has_space {
             self.used_bytes += datagram.payload.len() + DATAGRAM_OVERHEAD_BYTES;
             self.datagrams.push_back(datagram);
@@ -63,6 +66,8 @@ pub(crate) struct ThreadIo {
     /// The newest durable batch of this boot, or 0.
     pub synced_sequence: u64,
     pub api_requests: VecDeque<(u64, ApiRequest)>,
+    pub registry_events: VecDeque<RegistryEvent>,
+    pub registry_commands: Vec<RegistryCommand>,
     pub(super) api_callers: FxHashMap<u64, ApiCaller>,
     /// The file job in progress, and when it completes.
     pub(super) file_job: Option<(u64, FileJob)>,
@@ -99,7 +104,7 @@ impl ThreadIo {
     /// Returns `now_us` if input is waiting, or else when the file job completes.
     pub(super) fn get_next_event_us(&self, now_us: u64) -> u64 {
         let has_datagrams = !(self.peer_socket.datagrams.is_empty() && self.client_socket.datagrams.is_empty());
-        if has_datagrams || !self.api_requests.is_empty() {
+        if has_datagrams || !self.api_requests.is_empty() || !self.registry_events.is_empty() {
             return now_us;
         }
         self.file_job.as_ref().map_or(u64::MAX, |(completion_us, _)| *completion_us)
@@ -116,7 +121,7 @@ pub(crate) struct Machine<'a> {
     pub throttle: &'a mut Throttle,
     /// No thread runs before this time.
     pub runnable_us: &'a mut u64,
-    pub is_disk_idle: bool,
+    pub wal_writer: &'a mut WalWriter,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -163,12 +168,13 @@ impl<'a> TurnIo<'a> {
     }
 
     fn get_virtual_time_us(&self) -> u64 {
-        self.charged_until_us + self.work.get_cost_us()
+        self.charged_until_us + self.work.get_cost_us(self.machine.network.machines.cpu_cost_factor)
     }
 
     /// Charges the work so far to the CPU quota, and returns the virtual time at which the thread goes on.
     fn charge_work(&mut self) -> u64 {
-        let (machine, cost_us) = (&mut self.machine, std::mem::take(&mut self.work).get_cost_us());
+        let machine = &mut self.machine;
+        let cost_us = std::mem::take(&mut self.work).get_cost_us(machine.network.machines.cpu_cost_factor);
         if let Some(quota) = machine.link.impairments.get_cpu_quota().filter(|_| cost_us > 0) {
             *machine.runnable_us =
                 machine.throttle.charge_time(quota, self.charged_until_us, cost_us).max(*machine.runnable_us);
@@ -189,9 +195,9 @@ impl<'a> TurnIo<'a> {
             let datagram = Datagram { source, destination: expect_ipv4(destination), payload: payload.into() };
             usage.get_traffic(kind).record_sent(datagram.get_wire_bytes());
             if kind == SocketKind::Peer && link.stream.draw_bool(settings.duplicate_probability) {
-                link.send_datagram(network, sent_us, server, datagram.clone());
+                link.send_datagram(network, sent_us, datagram.clone());
             }
-            link.send_datagram(network, sent_us, server, datagram);
+            link.send_datagram(network, sent_us, datagram);
         }
         datagrams.clear();
     }
@@ -204,7 +210,10 @@ impl Io for TurnIo<'_> {
     }
 
     fn receive_peer_datagrams(&mut self, handle_datagram: impl FnMut(SocketAddr, &mut [u8])) -> io::Result<bool> {
-        Ok(self.thread.peer_socket.receive_batch(&mut self.work, handle_datagram))
+        let earlier_byte_count = self.work.byte_count;
+        let has_more = self.thread.peer_socket.receive_batch(&mut self.work, handle_datagram);
+        self.work.peer_message_byte_count += self.work.byte_count - earlier_byte_count;
+        Ok(has_more)
     }
 
     fn receive_client_datagrams(&mut self, mut handle_datagram: impl FnMut(SocketAddr, &[u8])) -> io::Result<bool> {
@@ -212,6 +221,10 @@ impl Io for TurnIo<'_> {
             .thread
             .client_socket
             .receive_batch(&mut self.work, |source, datagram| handle_datagram(source, datagram)))
+    }
+
+    fn limit_client_queue(&mut self, datagram_count: Option<usize>) {
+        self.thread.client_socket.max_datagram_count = datagram_count;
     }
 
     fn handle_command(&mut self, now_us: u64, node: &mut Node, _: &mut Driver) -> bool {
@@ -225,6 +238,14 @@ impl Io for TurnIo<'_> {
         }
     }
 
+    fn poll_registry_event(&mut self) -> Option<RegistryEvent> {
+        self.thread.registry_events.pop_front()
+    }
+
+    fn send_registry_commands(&mut self, node: &mut Node) {
+        self.thread.registry_commands.extend(node.take_registry_commands());
+    }
+
     fn send_peer_datagrams(&mut self, datagrams: &mut DatagramQueue) {
         self.send_datagrams(SocketKind::Peer, datagrams);
     }
@@ -233,20 +254,26 @@ impl Io for TurnIo<'_> {
         self.send_datagrams(SocketKind::Client, datagrams);
     }
 
-    /// The simulated disk starts a sync whenever it is idle.
-    fn submit_wal_batch(&mut self, _now_us: u64, _sync_interval_us: u64, node: &mut Node) {
+    fn submit_wal_batch(&mut self, now_us: u64, sync_interval_us: u64, node: &mut Node) {
         let time_us = self.get_virtual_time_us();
         let ThreadIo { submitted_batches, batch, first_sequence, .. } = self.thread;
-        if submitted_batches.is_full() {
-            return;
+        if !submitted_batches.is_full()
+            && let Some(sequence) = node.poll_wal_batch(batch)
+        {
+            submitted_batches.push(Batch { thread_index: self.node_id.thread_index, sequence, bytes: batch });
+            first_sequence.get_or_insert(sequence);
+            self.submitted_batch = Some(SubmittedBatch { time_us, sequence });
+            self.work.byte_count += batch.len() as u64;
+            self.machine.usage.wal_byte_count += batch.len() as u64;
         }
-        let Some(sequence) = node.poll_wal_batch(batch) else { return };
-        submitted_batches.push(Batch { thread_index: self.node_id.thread_index, sequence, bytes: batch });
-        first_sequence.get_or_insert(sequence);
-        self.submitted_batch = Some(SubmittedBatch { time_us, sequence });
-        self.work.wal_batch_count += u64::from(self.machine.is_disk_idle);
-        self.work.byte_count += batch.len() as u64;
-        self.machine.usage.wal_byte_count += batch.len() as u64;
+        if !submitted_batches.is_empty() {
+            self.work.wal_batch_count += u64::from(self.machine.wal_writer.request_sync(now_us, sync_interval_us));
+        }
+    }
+
+    fn run_step(&mut self, step: Step, mut run: impl FnMut(&mut Self) -> usize) {
+        let count = run(self) as u64;
+        self.work.room_visit_count += if matches!(step, Step::Rooms(_)) { count } else { 0 };
     }
 
     fn start_file_job(&mut self, node: &mut Node) {

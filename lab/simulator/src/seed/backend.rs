@@ -1,6 +1,7 @@
 //! A game's backend: it creates and ends rooms, asks for results and replays, and judges every answer of the room API.
 //!
-//! "Unavailable" is a valid answer during faults. A denial of an existing room, a second room for one key, and a result
+//! "Unavailable" is a valid answer during faults. A denial of an existing room, any other answer for an unknown one, a
+//! second room for one key, and a result
 //! or replay that differs from the committed log never are (P20, P31).
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -9,10 +10,9 @@ use framelog_cluster::{ApiError, ApiRequest, ApiResponse, RoomInfo, RoomState, S
 use framelog_protocol::{EndReason, Feature, MAX_JOIN_TIMEOUT_MS, Replay, RoomId, RoomSettings};
 use framelog_scenario::RandomStream;
 
-use super::lost_keys::LostKeys;
 use super::page_reader::PageReader;
 use super::random::DrawExt;
-use super::unaware_runs::UnawareRuns;
+use super::registry_history::RegistryHistory;
 use crate::invariants::Invariants;
 use crate::server::Server;
 
@@ -32,8 +32,11 @@ const MAX_CREATION_ROUND_TRIP_COUNT: u64 = 20;
 enum Operation {
     Create {
         key_index: Option<usize>,
-        must_succeed: bool,
     },
+    /// A creation with the key of that index, which has a room, and other settings.
+    Conflict(usize),
+    /// Of an id that no room has.
+    InspectUnknown(RoomId),
     Inspect(RoomId),
     End(RoomId),
     /// With the bytes that have arrived.
@@ -47,6 +50,8 @@ struct PendingOperation {
     operation: Operation,
     server: usize,
     sent_us: u64,
+    /// Only the registry and healthy servers are needed, so "unavailable" is wrong.
+    must_succeed: bool,
 }
 
 #[derive(Debug)]
@@ -59,21 +64,13 @@ pub(crate) struct Backend {
     pending_operations: BTreeMap<u64, PendingOperation>,
     /// For each idempotency key, the room of its first successful request.
     keyed_rooms: Vec<Option<RoomId>>,
-    /// For each key that has been sent, whether that was first done during the current sickness. Faults of several
-    /// servers can leave an earlier key with a half-created room or with two, and then only "unavailable" is safe.
-    sent_keys: BTreeMap<usize, bool>,
     created_rooms: BTreeSet<RoomId>,
     /// The history hash of each served result, and when it was first served.
     results: BTreeMap<RoomId, (u64, u64)>,
     downloaded_rooms: BTreeSet<RoomId>,
     /// The rooms of which no log or result was left when two disks were wiped together.
     pub erased_rooms: BTreeSet<RoomId>,
-    /// The rooms of which no log or key binding was left then.
-    pub erased_bindings: BTreeSet<RoomId>,
-    /// The second rooms that unaware servers have made. Any server may return one after the two groups have met.
-    exempt_second_rooms: BTreeSet<RoomId>,
-    pub(super) lost_keys: LostKeys,
-    pub(super) unaware_runs: UnawareRuns,
+    pub(super) registry_history: RegistryHistory,
     /// While it is not empty, one server is sick, and creation must succeed on these (P35).
     healthy_servers: Vec<usize>,
     /// Whether a created room is left open, where it uses capacity.
@@ -95,15 +92,11 @@ impl Backend {
             queued_operations: Vec::new(),
             pending_operations: BTreeMap::new(),
             keyed_rooms: Vec::new(),
-            sent_keys: BTreeMap::new(),
             created_rooms: BTreeSet::new(),
             results: BTreeMap::new(),
             downloaded_rooms: BTreeSet::new(),
             erased_rooms: BTreeSet::new(),
-            erased_bindings: BTreeSet::new(),
-            exempt_second_rooms: BTreeSet::new(),
-            lost_keys: LostKeys::default(),
-            unaware_runs: UnawareRuns::default(),
+            registry_history: RegistryHistory::default(),
             healthy_servers: Vec::new(),
             keeps_rooms_open: false,
             was_refused_for_capacity: false,
@@ -123,11 +116,8 @@ impl Backend {
     pub fn set_healthy_servers(&mut self, servers: Vec<usize>) {
         // A request in progress may be hit by the fault that follows.
         for pending in self.pending_operations.values_mut() {
-            if let Operation::Create { must_succeed, .. } = &mut pending.operation {
-                *must_succeed = false;
-            }
+            pending.must_succeed = false;
         }
-        self.sent_keys.values_mut().for_each(|is_current| *is_current = false);
         self.healthy_servers = servers;
     }
 
@@ -143,11 +133,11 @@ impl Backend {
             self.keyed_rooms.push(None);
             self.keyed_rooms.len() - 1
         });
-        self.queued_operations.insert(0, Operation::Create { key_index, must_succeed: false });
+        self.queued_operations.insert(0, Operation::Create { key_index });
     }
 
     /// Iterates over the rooms whose tokens were handed out.
-    fn get_known_rooms(&self, invariants: &Invariants) -> impl Iterator<Item = RoomId> {
+    pub fn get_known_rooms(&self, invariants: &Invariants) -> impl Iterator<Item = RoomId> {
         let rooms = invariants.rooms.iter();
         rooms.filter(|(id, room)| room.has_had_client || self.created_rooms.contains(id)).map(|(room_id, _)| *room_id)
     }
@@ -184,8 +174,13 @@ impl Backend {
         if self.random.draw_bool(creation_probability) {
             self.queue_creation();
         } else if !self.keyed_rooms.is_empty() && self.random.draw_bool(0.2) {
-            let key_index = Some(self.random.draw_index(self.keyed_rooms.len()));
-            self.queued_operations.push(Operation::Create { key_index, must_succeed: false });
+            let index = self.random.draw_index(self.keyed_rooms.len());
+            self.queued_operations.push(match self.keyed_rooms[index].is_some() && self.random.draw_bool(0.2) {
+                true => Operation::Conflict(index),
+                false => Operation::Create { key_index: Some(index) },
+            });
+        } else if self.random.draw_bool(0.1) {
+            self.queued_operations.push(Operation::InspectUnknown(RoomId(self.random.draw_index(usize::MAX) as u64)));
         } else if !room_ids.is_empty() {
             let room_id = self.random.choose(&room_ids);
             self.queued_operations.push(match self.results.contains_key(&room_id) && self.random.draw_bool(0.3) {
@@ -209,26 +204,16 @@ impl Backend {
         let server =
             self.random.choose(if self.healthy_servers.is_empty() { api_servers } else { &self.healthy_servers });
         let request = match &mut operation {
-            Operation::Create { key_index, must_succeed } => {
-                let is_decidable = key_index.is_none_or(|index| {
-                    *self.sent_keys.entry(index).or_insert(true) || self.keyed_rooms[index].is_some()
-                });
-                *must_succeed = is_decidable && !self.healthy_servers.is_empty();
-                let join_timeout_ms = MAX_JOIN_TIMEOUT_MS;
-                ApiRequest::CreateRoom {
-                    metadata: String::new(),
-                    settings: RoomSettings::new(4, 60, 8).with_join_timeout_ms(join_timeout_ms).with_frame_limit(60),
-                    seat_groups: Vec::new(),
-                    idempotency_key: key_index.map(|index| format!("backend-{index}")),
-                    leader_preference: None,
-                }
-            }
+            Operation::Create { key_index } => build_creation_request(*key_index, 60),
+            Operation::Conflict(key_index) => build_creation_request(Some(*key_index), 61),
             Operation::ReadPage => {
                 let rooms = self.get_known_rooms(invariants).map(|id| (id, self.results.contains_key(&id)));
                 let known_rooms = Vec::from_iter(rooms);
                 self.page_reader.build_request(now_us, &known_rooms)
             }
-            Operation::Inspect(room_id) => ApiRequest::InspectRoom { room_id: *room_id },
+            Operation::Inspect(room_id) | Operation::InspectUnknown(room_id) => {
+                ApiRequest::InspectRoom { room_id: *room_id }
+            }
             Operation::End(room_id) => ApiRequest::EndRoom { room_id: *room_id },
             Operation::Download(room_id, file) => {
                 ApiRequest::ReadReplay { room_id: *room_id, offset: file.len() as u64 }
@@ -236,7 +221,10 @@ impl Backend {
         };
         self.request_count += 1;
         tracing::debug!("BACKEND request {} to server {server}: {request:?}", self.request_count);
-        self.pending_operations.insert(self.request_count, PendingOperation { operation, server, sent_us: now_us });
+        let must_succeed = !self.healthy_servers.is_empty()
+            && matches!(operation, Operation::Create { .. } | Operation::Conflict(_) | Operation::InspectUnknown(_));
+        let pending = PendingOperation { operation, server, sent_us: now_us, must_succeed };
+        self.pending_operations.insert(self.request_count, pending);
         Some((server, self.request_count, request))
     }
 
@@ -253,12 +241,14 @@ impl Backend {
         {
             self.queued_operations.push(Operation::ReadPage);
         }
-        let late_creation = self.pending_operations.iter().find(|(_, pending)| {
-            matches!(pending.operation, Operation::Create { must_succeed: true, .. })
-                && now_us > pending.sent_us + self.creation_timeout_us
-        });
+        let late_creation = self
+            .pending_operations
+            .iter()
+            .find(|(_, pending)| pending.must_succeed && now_us > pending.sent_us + self.creation_timeout_us);
         if let Some((request_id, pending)) = late_creation {
-            return Err(pending.describe_failure(*request_id, "creation on a healthy server takes too long"));
+            return Err(
+                pending.describe_failure(*request_id, "a creation or denial on a healthy server takes too long")
+            );
         }
         self.pending_operations.retain(|_, pending| now_us < pending.sent_us + RESPONSE_TIMEOUT_US);
         Ok(())
@@ -276,47 +266,47 @@ impl Backend {
         let (Some(mut pending), Some(response)) = (self.pending_operations.remove(&request_id), response) else {
             return Ok(());
         };
-        if let Some(name) = self.find_exemption(&pending.operation, &response, &mut servers[pending.server]) {
+        if let Some(name) = self.find_exemption(&pending.operation, &response, &servers[pending.server], invariants) {
             invariants.coverage.add_count(name, 1);
             return Ok(());
         }
-        let result = self.check_response(now_us, &mut pending, response, servers, invariants);
+        let result = self.check_response(now_us, &mut pending, response, invariants);
         tracing::debug!("BACKEND response {request_id}: {result:?}");
         invariants.coverage.add_count(result.map_err(|problem| pending.describe_failure(request_id, &problem))?, 1);
         Ok(())
     }
 
-    /// Returns the coverage name of a wrong answer that is outside the guarantees. Three servers with empty disks that
-    /// know only each other cannot tell that they are not a new cluster, and no server knows what was erased everywhere.
+    /// Returns the coverage name of a wrong answer that is outside the guarantees. Seeds with empty disks cannot tell that
+    /// they are not a new cluster, and a rebuilt registry cannot know what was erased everywhere.
     fn find_exemption(
         &mut self,
         operation: &Operation,
         response: &ApiResponse,
-        server: &mut Server,
+        server: &Server,
+        invariants: &Invariants,
     ) -> Option<&'static str> {
-        let is_unaware = server.is_unaware_of_cluster
-            && server.threads.iter_mut().any(|thread| {
-                let members = thread.node.get_cluster().iter_known_members();
-                BTreeSet::from_iter(members.map(|member| member.id.node_id.server_id)).len() >= 3
-            });
+        if self.registry_history.is_in_second_cluster(server) {
+            return Some("api.answers_of_a_second_cluster");
+        }
+        let rebuilt_us = self.registry_history.rebuilt_us?;
         match (operation, response) {
-            (_, ApiResponse::Rooms(_) | ApiResponse::Results(_)) if is_unaware => Some("api.pages_of_unaware_servers"),
-            (_, ApiResponse::Error(ApiError::RoomNotFound)) if is_unaware => Some("api.denials_by_unaware_servers"),
             (
                 Operation::Inspect(room_id) | Operation::End(room_id) | Operation::Download(room_id, _),
                 ApiResponse::Error(ApiError::RoomNotFound),
             ) => self.erased_rooms.contains(room_id).then_some("api.denials_of_erased_rooms"),
-            (Operation::Create { key_index, .. }, ApiResponse::Created(room)) => {
-                let first_room_id = self.keyed_rooms[(*key_index)?].filter(|room_id| *room_id != room.room_id)?;
-                if is_unaware {
-                    self.exempt_second_rooms.insert(room.room_id);
-                } else if self.erased_bindings.contains(&first_room_id) {
-                    self.keyed_rooms[(*key_index)?] = Some(room.room_id);
+            (
+                &(Operation::Create { key_index: Some(index) } | Operation::Conflict(index)),
+                ApiResponse::Created(room),
+            ) => {
+                let first_room_id = self.keyed_rooms[index].filter(|room_id| *room_id != room.room_id)?;
+                if self.erased_rooms.contains(&first_room_id) {
                     return Some("api.second_rooms_of_erased_keys");
-                } else if self.lost_keys.is_second_room_allowed(first_room_id, room.room_id) {
-                    return Some("api.second_rooms_of_lost_keys");
                 }
-                self.exempt_second_rooms.contains(&room.room_id).then_some("api.second_rooms_by_unaware_servers")
+                // No player joins the backend's rooms, so a sweep cannot tell the winner from an abandoned room.
+                (invariants.rooms[&room.room_id].created_us < rebuilt_us).then_some("api.competitors_chosen_by_a_sweep")
+            }
+            (&Operation::Create { key_index: Some(index) }, ApiResponse::Error(ApiError::IdempotencyConflict)) => {
+                self.erased_rooms.contains(&self.keyed_rooms[index]?).then_some("api.second_rooms_of_erased_keys")
             }
             _ => None,
         }
@@ -328,7 +318,6 @@ impl Backend {
         now_us: u64,
         pending: &mut PendingOperation,
         response: ApiResponse,
-        servers: &mut [Server],
         invariants: &Invariants,
     ) -> Result<&'static str, String> {
         match (&mut pending.operation, response) {
@@ -338,9 +327,11 @@ impl Backend {
                 self.was_refused_for_capacity = true;
                 Ok("api.at_capacity")
             }
-            (Operation::Create { must_succeed: true, .. }, ApiResponse::Error(error)) => {
-                Err(format!("creation on a healthy server fails: {error}"))
+            (_, ApiResponse::Error(error @ ApiError::Unavailable { .. })) if pending.must_succeed => {
+                Err(format!("a creation or denial on a healthy server fails: {error}"))
             }
+            (Operation::Conflict(_), ApiResponse::Error(ApiError::IdempotencyConflict)) => Ok("api.key_conflicts"),
+            (Operation::InspectUnknown(_), ApiResponse::Error(ApiError::RoomNotFound)) => Ok("api.denials"),
             (operation, ApiResponse::Error(ApiError::Unavailable { .. })) => {
                 if let Operation::End(room_id) = operation
                     && let Some(retry_count @ 1..) = self.end_retry_counts.get_mut(room_id)
@@ -350,7 +341,7 @@ impl Backend {
                 }
                 Ok("api.unavailable")
             }
-            (Operation::Create { key_index, .. }, ApiResponse::Created(room)) => {
+            (Operation::Create { key_index }, ApiResponse::Created(room)) => {
                 let first_room_id = key_index.map(|index| *self.keyed_rooms[index].get_or_insert(room.room_id));
                 if let Some(first_room_id) = first_room_id.filter(|room_id| *room_id != room.room_id) {
                     return Err(format!("one key has two rooms, {first_room_id} and {}", room.room_id));
@@ -393,7 +384,7 @@ impl Backend {
                         check_outcomes(room)?;
                     }
                 }
-                self.page_reader.check_result_page(page, invariants.rooms.keys().copied(), servers)
+                self.page_reader.check_result_page(page, self.registry_history.rebuilt_us.is_some())
             }
             (_, response) => Err(format!("the API's answer is wrong: {response:?}")),
         }
@@ -409,6 +400,17 @@ impl Backend {
     /// Checks that no recovery has discarded a served result.
     pub fn check_served_results(&self, invariants: &Invariants) -> Result<(), String> {
         self.results.iter().try_for_each(|(room_id, (hash, _))| check_committed(*room_id, *hash, invariants))
+    }
+}
+
+fn build_creation_request(key_index: Option<usize>, frame_limit: u32) -> ApiRequest {
+    ApiRequest::CreateRoom {
+        players: (0..4).map(|seat| format!("{seat:064}").into()).collect(),
+        metadata: "m".repeat(256),
+        settings: RoomSettings::new(4, 60, 8).with_join_timeout_ms(MAX_JOIN_TIMEOUT_MS).with_frame_limit(frame_limit),
+        seat_groups: Vec::new(),
+        idempotency_key: key_index.map(|index| format!("backend-{index}")),
+        leader_preference: None,
     }
 }
 
@@ -433,8 +435,11 @@ fn check_committed(room_id: RoomId, history_hash: u64, invariants: &Invariants) 
 impl PendingOperation {
     fn describe_failure(&self, request_id: u64, problem: &str) -> String {
         let subject = match &self.operation {
-            Operation::Create { key_index, .. } => format!("key {key_index:?}"),
-            Operation::Inspect(room_id) | Operation::End(room_id) => format!("room {room_id}"),
+            Operation::Create { key_index } => format!("key {key_index:?}"),
+            Operation::Conflict(key_index) => format!("key {key_index} with other settings"),
+            Operation::Inspect(room_id) | Operation::InspectUnknown(room_id) | Operation::End(room_id) => {
+                format!("room {room_id}")
+            }
             Operation::Download(room_id, _) => format!("the replay of room {room_id}"),
             Operation::ReadPage => "a page".to_owned(),
         };

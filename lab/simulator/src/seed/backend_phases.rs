@@ -22,31 +22,15 @@ impl Simulation {
                 return Err(violation.to_owned());
             }
             self.exchange_backend_messages()?;
-            self.update_unaware_servers();
             if self.now_us >= end_us || self.now_us < step_end_us {
                 return Ok(());
             }
         }
     }
 
-    fn update_unaware_servers(&mut self) {
-        let Some(Backend { unaware_runs, .. }) = &mut self.backend else { return };
-        for server in &self.servers {
-            let member_ids = server.threads.iter().map(|thread| thread.member.id);
-            unaware_runs.record_server(server.index, member_ids, server.is_unaware_of_cluster);
-        }
-        let started_count = self.servers.iter().filter(|server| server.has_started()).count();
-        for server in self.servers.iter_mut().filter(|server| server.is_unaware_of_cluster) {
-            server.is_unaware_of_cluster = server.threads.iter_mut().all(|thread| {
-                let member_ids = Vec::from_iter(thread.node.get_cluster().iter_known_members().map(|member| member.id));
-                unaware_runs.is_unaware_list(&member_ids, started_count)
-            });
-        }
-    }
-
     fn exchange_backend_messages(&mut self) -> Result<(), String> {
         let (Some(backend), Some(invariants)) = (&mut self.backend, &mut self.invariants) else { return Ok(()) };
-        backend.lost_keys.classify_new_rooms(self.now_us, &mut self.servers, invariants);
+        backend.registry_history.observe_servers(self.now_us, &self.servers)?;
         let shard = &mut self.shards[0];
         for (request_id, response) in shard.backend_responses.drain(..) {
             backend.handle_response(self.now_us, request_id, response, &mut self.servers, invariants)?;
@@ -67,22 +51,20 @@ impl Simulation {
         self.get_backend().set_healthy_servers(servers);
     }
 
-    /// Tells the backend which rooms and keys no server will know, once `wiped_servers` have lost their disks and
-    /// `restarted_servers` their memory.
-    pub(super) fn record_erased_rooms(&mut self, wiped_servers: &[usize], restarted_servers: &[usize]) {
+    /// Tells the backend of which rooms no log or result is left, once `wiped_servers` have lost their disks.
+    pub(super) fn record_erased_rooms(&mut self, wiped_servers: &[usize]) {
         let (Some(backend), Some(invariants)) = (&mut self.backend, &self.invariants) else { return };
+        backend.page_reader.may_lose_rooms = true;
         for &room_id in invariants.rooms.keys() {
-            let (mut has_log, mut has_result, mut has_binding) = (false, false, false);
+            let (mut has_log, mut has_result) = (false, false);
             let servers = self.servers.iter_mut().enumerate();
-            for (index, server) in servers.filter(|(index, _)| !wiped_servers.contains(index)) {
+            for (_, server) in servers.filter(|(index, _)| !wiped_servers.contains(index)) {
                 for NodeThread { node, .. } in &mut server.threads {
                     has_log |= node.get_room(room_id).is_some_and(|room| room.get_replica().get_log().get_length() > 0);
                     has_result |= node.get_cluster().has_result(room_id);
-                    has_binding |= node.get_cluster().has_binding(room_id) && !restarted_servers.contains(&index);
                 }
             }
             backend.erased_rooms.extend((!has_log && !has_result).then_some(room_id));
-            backend.erased_bindings.extend((!has_log && !has_result && !has_binding).then_some(room_id));
         }
     }
 

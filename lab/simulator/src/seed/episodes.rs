@@ -167,7 +167,10 @@ impl Simulation {
     fn wait_for_readiness(&mut self, servers: &[usize]) -> Result<(), String> {
         servers.iter().try_for_each(|&server| {
             let problem = format!("server {server} is not ready");
-            self.wait_until(READINESS_TIMEOUT_US, &problem, |simulation| simulation.servers[server].is_ready())
+            let result =
+                self.wait_until(READINESS_TIMEOUT_US, &problem, |simulation| simulation.servers[server].is_ready());
+            let cause = self.servers[server].threads.iter().find_map(|thread| thread.node.check_readiness().err());
+            result.map_err(|error| cause.into_iter().fold(error, |error, cause| format!("{error}: {cause}")))
         })
     }
 
@@ -259,10 +262,10 @@ impl Simulation {
         self.inject_survivable_fault(kind, duration_us, faulty_server, peer);
         self.run_checked(death_us)?;
         self.set_healthy_servers(Vec::new());
-        phases.begin_phase(self.now_us, "episode.death_after_sickness");
+        phases.begin_phase(self.now_us, "episode.death_after_degradation");
         self.run_death(&servers[1..], random, has_reliable_players)?;
         self.run_checked(self.now_us.max(end_us))?;
-        phases.begin_phase(self.now_us, "episode.reboot_after_sickness");
+        phases.begin_phase(self.now_us, "episode.reboot_after_degradation");
         self.servers[faulty_server].advertised_server = None;
         if peer.is_some() {
             // A server that lacks one link keeps replicas, so its reboot must not overlap the dead server's catch-up.

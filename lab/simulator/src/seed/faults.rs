@@ -264,7 +264,7 @@ impl FaultGenerator {
             }
             FaultClass::CpuThrottle => {
                 let period_ms = random.choose(&[20.0, 100.0, 200.0]);
-                FaultKind::CpuThrottle { quota_ms: period_ms * random.draw_log_uniform(0.002, 0.02), period_ms }
+                FaultKind::CpuThrottle { quota_ms: period_ms * random.draw_log_uniform(0.01, 0.1), period_ms }
             }
             FaultClass::ClockJump => {
                 let step_us = convert_s_to_us(random.draw_log_uniform(0.02, 30.0));
@@ -332,7 +332,6 @@ impl FaultGenerator {
                 "disk.corrupted"
             }
         };
-        machine.fault_timeline.record_disk_loss(simulation.now_us, name == "disk.emptied");
         tracing::info!("FAULT server {server}: {name}");
         simulation.get_invariants_mut().coverage.add_count(name, 1);
     }

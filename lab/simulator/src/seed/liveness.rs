@@ -127,6 +127,13 @@ impl Simulation {
         // A real bootstrap address outlives any one server.
         let index = (index + usize::from(self.servers[servers[index]].is_bootstrap_server())) % servers.len();
         let lost_server = servers.swap_remove(index);
+        let mut threads = self.servers.iter_mut().flat_map(|server| &mut server.threads);
+        let are_voters_whole =
+            threads.all(|thread| thread.node.get_cluster().get_registry_status().is_some_and(|status| status.is_ready));
+        if let Some(backend) = self.backend.as_mut().filter(|_| !are_voters_whole) {
+            backend.page_reader.awaited_server = Some(lost_server);
+            self.get_invariants_mut().coverage.add_count("fault.permanent_loss_beside_an_unready_server", 1);
+        }
         let loss = Fault { expect: Expectation::Failover, ..create_fault(kind, None) };
         self.plan.inject_fault(self.now_us, &loss, vec![lost_server], None);
         let down_us = 20_000 + random.draw_below(300_000);
@@ -151,17 +158,15 @@ impl Simulation {
         }
         servers.rotate_left(random.draw_index(3));
         self.get_invariants_mut().coverage.add_count("fault.wiped_majority", 1);
-        let mut restarted_servers = Vec::new();
         for (&server, disk) in servers.iter().zip([DiskState::Empty, DiskState::Empty, DiskState::Intact]) {
             if disk == DiskState::Empty || random.draw_bool(0.5) {
                 let kind = FaultKind::PowerLoss { restart_after_s: None, disk, snapshot_age_s: None };
                 let fault =
                     Fault { expect: Expectation::Abort, ..create_fault(kind, Some(random.draw_between(0.01, 0.3))) };
                 self.plan.inject_fault(self.now_us, &fault, vec![server], None);
-                restarted_servers.push(server);
             }
         }
-        self.record_erased_rooms(&servers[..2], &restarted_servers);
+        self.record_erased_rooms(&servers[..2]);
         self.run_checked(self.now_us + WIPE_OBSERVATION_US)
     }
 

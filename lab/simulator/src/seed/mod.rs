@@ -7,15 +7,14 @@ mod episodes;
 mod faults;
 mod health;
 mod liveness;
-mod lost_keys;
 mod majority;
 mod page_reader;
 mod random;
+mod registry_history;
 mod restored_disks;
 mod shape;
 mod stalls;
 mod summary;
-mod unaware_runs;
 mod variation;
 
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -3,11 +3,11 @@
 use std::collections::BTreeSet;
 
 use framelog_cluster::{ApiRequest, FeedCursor, ResultPage, RoomPage, RoomPhase};
-use framelog_protocol::{MemberId, NodeId, RoomId, ServerId};
-use framelog_scenario::RandomStream;
+use framelog_metadata::LineageId;
+use framelog_protocol::RoomId;
+use framelog_scenario::{RandomStream, RestartDisk, ServerAction};
 
 use super::random::DrawExt;
-use crate::server::Server;
 use crate::simulation::Simulation;
 
 const MEAN_REQUEST_GAP_US: f64 = 400_000.0;
@@ -15,6 +15,8 @@ const MEAN_OUTAGE_US: f64 = 8_000_000.0;
 const OUTAGE_PROBABILITY: f64 = 0.03;
 /// That the backend crashes before it has stored a page.
 const PAGE_LOSS_PROBABILITY: f64 = 0.1;
+/// That a page is for a second reader, which starts at the oldest result.
+const NEW_READER_PROBABILITY: f64 = 0.2;
 const PAGE_LIMITS: [usize; 4] = [1, 3, 20, 1000];
 const AUDIT_TIMEOUT_US: u64 = 60_000_000;
 const AUDIT_INTERVAL_US: u64 = 50_000;
@@ -25,8 +27,15 @@ pub(super) struct PageReader {
     next_request_us: u64,
     cursor: Option<FeedCursor>,
     reported_rooms: BTreeSet<RoomId>,
-    /// The unreported results that each node had at the previous page of the feed.
-    unreported_copies: BTreeSet<(MemberId, RoomId)>,
+    is_new_reader: bool,
+    /// The rooms that any page has shown to be in the feed. Every later complete page must cover them.
+    seen_rooms: BTreeSet<RoomId>,
+    /// That of the latest page.
+    lineage_id: Option<LineageId>,
+    /// More disks of a room have been wiped than the fault model allows.
+    pub may_lose_rooms: bool,
+    /// A server that has died while another had not regained its vote. The registry may need its return.
+    pub awaited_server: Option<usize>,
     /// The position and the filter of the current listing.
     previous_room_id: Option<RoomId>,
     phase: Option<RoomPhase>,
@@ -41,7 +50,11 @@ impl PageReader {
             next_request_us: 0,
             cursor: None,
             reported_rooms: BTreeSet::new(),
-            unreported_copies: BTreeSet::new(),
+            is_new_reader: false,
+            seen_rooms: BTreeSet::new(),
+            lineage_id: None,
+            may_lose_rooms: false,
+            awaited_server: None,
             previous_room_id: None,
             phase: None,
             expected_rooms: BTreeSet::new(),
@@ -58,7 +71,8 @@ impl PageReader {
         self.next_request_us = now_us + self.random.draw_exponential(mean_gap_us) as u64;
         let limit = self.random.choose(&PAGE_LIMITS);
         if self.random.draw_bool(0.6) {
-            return ApiRequest::ReadResults { cursor: self.cursor.clone(), limit };
+            self.is_new_reader = self.random.draw_bool(NEW_READER_PROBABILITY);
+            return ApiRequest::ReadResults { cursor: self.cursor.clone().filter(|_| !self.is_new_reader), limit };
         }
         if self.previous_room_id.is_none() {
             self.phase = self.random.draw_bool(0.3).then_some(RoomPhase::Ended);
@@ -69,28 +83,33 @@ impl PageReader {
     }
 
     /// Returns the coverage name of a valid page.
-    pub fn check_result_page(
-        &mut self,
-        page: ResultPage,
-        room_ids: impl Iterator<Item = RoomId>,
-        servers: &mut [Server],
-    ) -> Result<&'static str, String> {
-        if page.has_gap {
-            return Err("the result feed reports a gap, although no retention has ended".into());
+    pub fn check_result_page(&mut self, page: ResultPage, is_registry_rebuilt: bool) -> Result<&'static str, String> {
+        // A sweep excuses one gap of each cursor, and the rooms that the pages before it had.
+        let lineage_id = page.cursor.get_lineage_id();
+        let request_cursor = self.cursor.as_ref().filter(|_| !self.is_new_reader);
+        let is_gap_excused = is_registry_rebuilt && request_cursor.and_then(FeedCursor::get_lineage_id) != lineage_id;
+        if std::mem::replace(&mut self.lineage_id, lineage_id) != lineage_id && is_registry_rebuilt {
+            self.seen_rooms.clear();
         }
-        if self.random.draw_bool(PAGE_LOSS_PROBABILITY) {
+        match page.lost_room_ids.first() {
+            Some(room_id) if !self.may_lose_rooms => return Err(format!("the result feed calls room {room_id} lost")),
+            Some(room_id) if !page.has_gap => return Err(format!("the loss of room {room_id} is no gap")),
+            None if page.has_gap && !is_gap_excused => {
+                return Err("the result feed reports a gap, although no retention has ended".into());
+            }
+            _ => {}
+        }
+        let room_ids = page.rooms.iter().map(|room| room.room_id).chain(page.lost_room_ids.iter().copied());
+        self.seen_rooms.extend(room_ids.clone());
+        if self.is_new_reader || self.random.draw_bool(PAGE_LOSS_PROBABILITY) {
             return Ok("api.lost_result_pages");
         }
-        self.reported_rooms.extend(page.rooms.iter().map(|room| room.room_id));
+        self.reported_rooms.extend(room_ids);
         self.cursor = Some(page.cursor);
-        let earlier_copies = std::mem::take(&mut self.unreported_copies);
-        for room_id in room_ids.filter(|room_id| !self.reported_rooms.contains(room_id)) {
-            self.unreported_copies.extend(iter_result_holders(servers, room_id).map(|holder_id| (holder_id, room_id)));
-        }
-        match earlier_copies.intersection(&self.unreported_copies).next() {
+        match self.seen_rooms.difference(&self.reported_rooms).next() {
             _ if !page.is_complete => Ok("api.incomplete_result_pages"),
-            Some((holder_id, room_id)) => {
-                Err(format!("the result feed is complete without room {room_id}, which {} has", holder_id.node_id))
+            Some(room_id) => {
+                Err(format!("the result feed is complete without room {room_id}, which an earlier page had"))
             }
             None => Ok("api.complete_result_pages"),
         }
@@ -117,25 +136,23 @@ impl PageReader {
     }
 }
 
-fn iter_result_holders(servers: &mut [Server], room_id: RoomId) -> impl Iterator<Item = MemberId> {
-    servers.iter_mut().zip(0..).flat_map(move |(server, server_index)| {
-        server.threads.iter_mut().zip(0..).filter_map(move |(thread, thread_index)| {
-            let cluster = thread.node.get_cluster();
-            let member = cluster.get_member(NodeId { server_id: ServerId(server_index), thread_index })?;
-            cluster.has_result(room_id).then_some(member.id)
-        })
-    })
-}
-
 impl Simulation {
-    /// Requires that the result feed reports every ended room.
+    /// Ends the rooms that are left, and requires that the result feed reports every created room.
     pub(super) fn audit_result_feed(&mut self) -> Result<(), String> {
         let Some(backend) = &self.backend else { return Ok(()) };
-        let (room_ids, start_us) = (backend.get_ended_rooms(self.get_invariants()), self.now_us);
+        let (room_ids, start_us) = (Vec::from_iter(backend.get_known_rooms(self.get_invariants())), self.now_us);
+        if let Some(server) = backend.page_reader.awaited_server {
+            self.execute_action(server, ServerAction::Start { disk: RestartDisk::default() });
+        }
         while let Some(reader) = self.backend.as_mut().map(|backend| &mut backend.page_reader)
             && let Some(&room_id) = room_ids.iter().find(|room_id| !reader.reported_rooms.contains(room_id))
         {
             reader.next_request_us = 0;
+            let has_ended = |room_id: &RoomId| self.get_invariants().rooms[room_id].has_ended;
+            let live_room_ids = Vec::from_iter(room_ids.iter().copied().filter(|room_id| !has_ended(room_id)));
+            if let Some(backend) = self.backend.as_mut().filter(|backend| !backend.has_queued_operations()) {
+                backend.queue_audit(&live_room_ids);
+            }
             if self.now_us > start_us + AUDIT_TIMEOUT_US {
                 return Err(format!("the result feed never reports room {room_id}{}", self.describe_room(room_id)));
             }

@@ -34,7 +34,6 @@ impl Simulation {
         self.run_checked(self.now_us + 1000)?;
         for &server in &servers {
             self.servers[server].prepare_disk(RestartDisk { state: DiskState::Snapshot, snapshot_id: SNAPSHOT_ID });
-            self.servers[server].fault_timeline.record_disk_loss(self.now_us, false);
         }
         self.run_checked(self.now_us + VERDICT_TIMEOUT_US)?;
         self.check_stuck_rooms()

@@ -14,7 +14,7 @@ use crate::server::ServerSettings;
 
 const WARMUP_S: f64 = 1.0;
 /// The scenario's measured time extends this far beyond the faults. A run ends as soon as its checks are complete.
-const LIVENESS_ALLOWANCE_S: f64 = 60.0;
+const LIVENESS_MARGIN_S: f64 = 60.0;
 
 pub(super) struct Shape {
     pub scenario: Scenario,
@@ -41,7 +41,7 @@ impl Shape {
         };
         let has_reliable_players = random.draw_bool(0.5);
         let duration_s =
-            fault_duration_s + LIVENESS_ALLOWANCE_S + variation.episodes.len() as f64 * Episode::MAX_DURATION_S;
+            fault_duration_s + LIVENESS_MARGIN_S + variation.episodes.len() as f64 * Episode::MAX_DURATION_S;
         let scenario = Scenario {
             schema_version: SCHEMA_VERSION,
             name: format!("seed {seed}"),
@@ -77,6 +77,8 @@ impl Shape {
                 socket_buffer_bytes: random.choose(&[64 << 10, 8 << 20]),
                 min_turn_interval_us: random.choose(&[0, 1000, 2000, 4000]),
                 duplicate_probability: random.choose(&[0.0, 0.0, 0.0, 0.05]),
+                // Few seeds have the replica count from which a node uses the dense path by itself.
+                forced_dense_path: (seed % 2 == 1).then_some(true),
                 ..ServerSettings::new(size.servers)
             },
             has_reliable_players,

@@ -12,6 +12,8 @@ use super::shape::Shape;
 
 /// Lower seeds have no variation, so those that tests and the journal name keep their shape.
 pub const FIRST_VARIED_SEED: u64 = 2_000_000;
+/// The same for second paths. The seeds that `cargo xtask soak seeds` derives from the time are higher.
+const FIRST_SECOND_PATH_SEED: u64 = 100_000_000;
 const MAX_SERVER_RTT_MS: f64 = 250.0;
 
 #[derive(Debug, Default)]
@@ -35,6 +37,7 @@ pub(super) struct Variation {
     pub has_kicks: bool,
     pub is_dual_stack: bool,
     pub has_snapshots: bool,
+    pub has_second_paths: bool,
 }
 
 impl Variation {
@@ -57,6 +60,8 @@ impl Variation {
             has_leader_preferences: RandomStream::new(seed).derive("leader_preferences", 0).draw_bool(0.2),
             has_commands: RandomStream::new(seed).derive("commands", 0).draw_bool(0.3),
             has_snapshots: RandomStream::new(seed).derive("snapshots", 0).draw_bool(0.25),
+            has_second_paths: seed >= FIRST_SECOND_PATH_SEED
+                && RandomStream::new(seed).derive("has_second_paths", 0).draw_bool(0.15),
             has_kicks: RandomStream::new(seed).derive("kicks", 0).draw_bool(0.25),
             is_dual_stack: RandomStream::new(seed).derive("dual_stack", 0).draw_bool(0.2),
             flush_threshold_bytes: RandomStream::new(seed).derive("flush_threshold", 0).choose(&[
@@ -91,6 +96,7 @@ impl Variation {
             (self.has_kicks, "shape.kicks"),
             (self.is_dual_stack, "shape.dual_stack"),
             (self.has_snapshots, "shape.snapshots"),
+            (self.has_second_paths, "shape.second_paths"),
             (self.has_presses, "shape.presses"),
             (self.has_automatic_input_delay, "shape.automatic_input_delay"),
             (self.has_leader_preferences, "shape.leader_preferences"),
@@ -121,6 +127,12 @@ impl Variation {
         }
         if self.has_snapshots {
             add_snapshot_joins(scenario, shape.has_reliable_players);
+        }
+        if self.has_second_paths {
+            let at_s = scenario.derive_stream("second_paths", 0).draw_between(0.0, scenario.duration_s);
+            let (added_delay_ms, duration_s) = (uniform(-20.0, 40.0), uniform(0.0, 20.0));
+            let kind = ClientEventKind::SecondPath { added_delay_ms, blackhole_probability: 0.5, duration_s };
+            scenario.client_events.push(ClientEvent { at_s, kind, select: Selector::Players, fraction: Some(0.5) });
         }
         if self.has_kicks {
             scenario.rooms.kick_probability = 0.8;
@@ -153,6 +165,7 @@ impl Variation {
         if self.episodes.contains(&Episode::ScaleIn) {
             // A server with an empty disk needs a seed address that the scale-in has not removed.
             shape.settings.seed_server_count = size.servers + size.spare_servers;
+            shape.settings.founding_seed_count = size.servers;
             // A relaunched app or a second session whose token names only removed servers needs a bootstrap address.
             shape.settings.bootstrap_server = (!shape.has_reliable_players).then(|| random.draw_index(size.servers));
         }

@@ -4,22 +4,23 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use framelog_cluster::ClusterConfig;
+use framelog_cluster::{ClusterConfig, InlineRegistry};
 use framelog_fs::is_disk_full;
 use framelog_marker::HostMemory;
 use framelog_node::{HistoryConfig, NodeConfig};
 use framelog_protocol::{BootId, BootstrapAddress, Member, MemberId, NodeId, ServerId, Zone};
-use framelog_scenario::{DiskState, Impairments, RandomStream, RestartDisk, ServerAction};
+use framelog_scenario::{DiskState, RandomStream, RestartDisk, ServerAction};
 use rand::Rng;
 
-use super::{Exit, FaultTimeline, Pause, Server, ServerLink, ServerSettings};
-use crate::address::{Owner, SocketKind, get_advertised_address, get_node_address};
+use super::{Exit, Pause, RegistryThread, Server, ServerLink, ServerSettings};
+use crate::address::{SocketKind, get_advertised_address, get_node_address};
 use crate::clock::Clock;
 use crate::coverage::Coverage;
 use crate::cpu::Throttle;
 use crate::disk::HISTORY_DIRECTORY;
-use crate::network::{Endpoint, Network};
+use crate::network::Network;
 use crate::node_thread::{NodeFiles, NodeThread};
+use crate::pauses::Pauses;
 use crate::trace::set_trace_context;
 use crate::usage::ServerUsage;
 use crate::wal_writer::WalWriter;
@@ -38,22 +39,19 @@ impl Server {
             index,
             threads: Vec::new(),
             wal_writer: None,
+            registry: None,
+            is_group_stopped: false,
             files: vec![NodeFiles::default(); thread_count],
             exit: None,
             has_had_empty_disk: false,
-            is_unaware_of_cluster: false,
-            fault_timeline: FaultTimeline::default(),
             advertised_server: None,
             usage: ServerUsage::default(),
             coverage: Coverage::default(),
             settings,
             clock: Clock::default(),
             drift_ppm: infrastructure.server_clock_drift_ppm.sample(&mut stream),
-            link: ServerLink {
-                endpoint: Endpoint::new(network, Owner::Server(index)),
-                impairments: Impairments::default(),
-                stream,
-            },
+            link: ServerLink::new(network, index, stream),
+            thread_pauses: vec![Pauses::default(); thread_count],
             snapshots: BTreeMap::new(),
             pause: None,
             is_powered_off: false,
@@ -71,7 +69,6 @@ impl Server {
 
     pub fn execute_action(&mut self, network: &Network, now_us: u64, action: ServerAction) {
         self.runnable_us = self.runnable_us.max(now_us);
-        self.fault_timeline.record_action(now_us, &action);
         match action {
             // The process has just exited by itself, and the fault plan has yet to hear of it.
             ServerAction::Pause { .. } | ServerAction::Terminate if self.threads.is_empty() => {}
@@ -122,11 +119,14 @@ impl Server {
     /// Renumbers virtual time so that `origin_us` becomes 0.
     pub fn move_origin(&mut self, origin_us: u64) {
         self.clock.move_origin(origin_us);
+        self.link.move_origin(origin_us);
         self.wall_clock_origin_us += origin_us;
         self.runnable_us = 0;
         let sync_us = self.wal_writer.as_mut().and_then(|writer| writer.completion_us.as_mut());
         let times_us = self.threads.iter_mut().flat_map(|thread| [&mut thread.wake_us, &mut thread.busy_until_us]);
-        for time_us in times_us.chain(sync_us) {
+        let registry_times_us = (self.registry.iter_mut())
+            .flat_map(|registry| [&mut registry.wake_us].into_iter().chain(&mut registry.completion_us));
+        for time_us in times_us.chain(sync_us).chain(registry_times_us) {
             *time_us = time_us.saturating_sub(origin_us);
         }
         self.next_event_us = self.find_next_event().0;
@@ -166,7 +166,7 @@ impl Server {
     pub(super) fn stop_process(&mut self) {
         self.coverage = self.get_coverage();
         self.files.extend(self.threads.drain(..).map(NodeThread::into_files));
-        (self.wal_writer, self.pause, self.is_draining) = (None, None, false);
+        (self.wal_writer, self.registry, self.pause, self.is_draining) = (None, None, None, false);
     }
 
     fn start_process(&mut self, network: &Network, now_us: u64) {
@@ -186,26 +186,53 @@ impl Server {
                 ((self.wall_clock_origin_us + now_us) as i64 - local_us as i64) / 1000;
             set_trace_context(now_us, Some(config.local.id.node_id));
             files.file_system.set_write_errno(None);
-            self.threads.push(NodeThread::new(config, files, local_us));
+            let mut thread = NodeThread::new(config, files, local_us);
+            if let Some(is_enabled) = self.settings.forced_dense_path {
+                thread.node.force_dense_path(is_enabled);
+            }
+            self.threads.push(thread);
         }
-        self.wal_writer = Some(WalWriter::open(&mut self.threads, &mut self.host_memory, self.settings.segment_bytes));
+        self.wal_writer = Some(WalWriter::open(&mut self.threads, self.settings.segment_bytes));
+        self.start_registry(now_us, local_us);
         self.threads.iter_mut().for_each(|thread| thread.open_archive(local_us));
         self.threads.iter().for_each(|thread| thread.file_system.set_write_errno(disk_errno));
-        let has_member_list = |thread: &mut NodeThread| thread.node.get_cluster().iter_known_members().count() > 1;
-        self.is_unaware_of_cluster |= self.has_had_empty_disk && !self.threads.iter_mut().any(has_member_list);
+    }
+
+    /// Opens the registry's WAL, which is among the first thread's files, and compares all logs with the marker.
+    fn start_registry(&mut self, now_us: u64, local_us: u64) {
+        let logs = Vec::from_iter(self.threads.iter().map(|thread| thread.node.get_restored_log()));
+        // No cluster runs yet at the first start of a run.
+        let founding_delay_us = if now_us == 0 && self.start_count == 1 { 0 } else { ClusterConfig::FOUNDING_DELAY_US };
+        let (first_thread, thread_count) = (&self.threads[0], self.threads.len() as u16);
+        let config = ClusterConfig { founding_delay_us, ..ClusterConfig::default() }
+            .build_registry_config(&first_thread.member, self.link.stream.draw_u64());
+        let (file_system, memory) = (&first_thread.file_system, &mut self.host_memory);
+        let (registry, proofs) = InlineRegistry::start(local_us, config, thread_count, file_system, memory, logs);
+        tracing::info!(?proofs, "compared the disk with the marker");
+        self.threads.iter_mut().zip(proofs).for_each(|(thread, proof)| thread.node.set_disk_proof(proof));
+        self.registry = Some(RegistryThread { registry, wake_us: now_us, completion_us: None });
     }
 
     fn create_node_config(&mut self, network: &Network, thread_index: usize) -> NodeConfig {
         let node_id = NodeId { server_id: ServerId(self.index as u32), thread_index: thread_index as u16 };
         let zone = format!("zone-{}", self.index % network.infrastructure.zones);
         let advertised_server = self.advertised_server.unwrap_or(self.index);
+        let boot_id = BootId(self.link.stream.draw_u64().max(1));
+        let boot_id = self
+            .threads
+            .first()
+            .map_or(boot_id, |first| first.member.id.boot_id.derive_thread_boot(node_id.thread_index));
         let local = Member {
-            id: MemberId { node_id, boot_id: BootId(self.link.stream.draw_u64().max(1)) },
+            id: MemberId { node_id, boot_id },
             zone: Zone::from(&zone).expect("the zone name is short"),
             peer_address: get_node_address(self.index, thread_index, SocketKind::Peer).into(),
             client_address: get_advertised_address(advertised_server, thread_index, self.settings.is_dual_stack),
         };
-        let seed_servers = 0..self.settings.seed_server_count;
+        let seed_servers = 0..if self.start_count == 1 && !self.has_had_empty_disk {
+            self.settings.founding_seed_count
+        } else {
+            self.settings.seed_server_count
+        };
         let cluster = ClusterConfig {
             seed_addresses: seed_servers.map(|server| get_node_address(server, 0, SocketKind::Peer).into()).collect(),
             room_capacity: self.settings.room_capacity,
@@ -228,10 +255,6 @@ impl Server {
             random_seed: self.link.stream.random(),
             cluster,
         }
-    }
-
-    pub fn has_started(&self) -> bool {
-        self.start_count > 0
     }
 
     pub fn is_bootstrap_server(&self) -> bool {

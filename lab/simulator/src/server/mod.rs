@@ -1,7 +1,8 @@
 //! One simulated machine and the server process on it.
 
-mod fault_timeline;
 mod lifecycle;
+mod link;
+mod registry_thread;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,23 +12,21 @@ use framelog_cluster::ClusterConfig;
 use framelog_marker::HostMemory;
 use framelog_node::{Exit as NodeExit, HistoryConfig};
 use framelog_protocol::KeyRing;
-use framelog_scenario::{FaultDirection, Impairments, RandomStream, Remote};
 use framelog_wal::DEFAULT_SEGMENT_BYTES;
 
-pub(crate) use self::fault_timeline::FaultTimeline;
-use crate::address::{Owner, find_node_socket, get_owner};
+pub(crate) use self::link::ServerLink;
+use self::registry_thread::RegistryThread;
+use crate::address::{Owner, find_node_socket};
 use crate::clock::Clock;
 use crate::coverage::Coverage;
 use crate::cpu::Throttle;
 use crate::invariants::Invariants;
-use crate::network::{Datagram, Endpoint, Envelope, Message, Network};
+use crate::network::{Datagram, Envelope, Message, Network};
 use crate::node_thread::{HalfTurn, Machine, NodeFiles, NodeThread};
+use crate::pauses::Pauses;
 use crate::trace::set_trace_context;
 use crate::usage::ServerUsage;
 use crate::wal_writer::WalWriter;
-
-/// The sync latency of a scenario without `fsync_ms`.
-const DEFAULT_FSYNC_US: u64 = 200;
 
 /// What all servers of a run have in common, besides the scenario's `infrastructure`.
 #[derive(Clone, Debug)]
@@ -35,6 +34,8 @@ pub(crate) struct ServerSettings {
     /// A server uses one for each of its starts, and the last one from then on.
     pub key_rings: Vec<KeyRing>,
     pub seed_server_count: usize,
+    /// The same at the first start of a run. A founding needs every seed, so it excludes the spares.
+    pub founding_seed_count: usize,
     /// The server whose client address is the bootstrap address. No scale-in of a seed removes it.
     pub bootstrap_server: Option<usize>,
     /// The servers advertise both address families, and most players have only one.
@@ -49,6 +50,8 @@ pub(crate) struct ServerSettings {
     pub min_turn_interval_us: u64,
     /// The share of datagrams between servers that arrive twice.
     pub duplicate_probability: f64,
+    /// See [`framelog_node::Node::force_dense_path`].
+    pub forced_dense_path: Option<bool>,
     /// Whether to measure the real time spent in each server.
     pub measures_host_time: bool,
 }
@@ -59,6 +62,7 @@ impl ServerSettings {
         Self {
             key_rings: vec![KeyRing::new(["the secret of a simulated cluster"]).expect("the secret is long enough")],
             seed_server_count: server_count.min(3),
+            founding_seed_count: server_count.min(3),
             bootstrap_server: None,
             is_dual_stack: false,
             room_capacity: ClusterConfig::default().room_capacity,
@@ -69,6 +73,7 @@ impl ServerSettings {
             socket_buffer_bytes: 8 << 20,
             min_turn_interval_us: 0,
             duplicate_probability: 0.0,
+            forced_dense_path: None,
             measures_host_time: false,
         }
     }
@@ -87,27 +92,35 @@ struct Pause {
     freezes_clock: bool,
 }
 
+#[derive(Clone, Copy, Debug)]
+enum Event {
+    HalfTurn { thread_index: usize },
+    Sync,
+    Registry,
+}
+
 pub(crate) struct Server {
     pub index: usize,
     /// Empty while the process is down.
     pub threads: Vec<NodeThread>,
     wal_writer: Option<WalWriter>,
+    pub registry: Option<RegistryThread>,
+    /// The server sends no datagram of the metadata group, except the greetings by which an empty disk joins.
+    pub is_group_stopped: bool,
     /// The files of each thread while the process is down.
     pub files: Vec<NodeFiles>,
     pub exit: Option<Exit>,
     /// The server was added to a running cluster, or given an empty disk.
-    has_had_empty_disk: bool,
-    /// It has had an empty disk, and since its last start without a member list has listed only servers like itself,
-    /// and never the whole cluster.
-    pub is_unaware_of_cluster: bool,
-    pub fault_timeline: FaultTimeline,
+    pub has_had_empty_disk: bool,
     /// The server whose client addresses the next process advertises by mistake.
     pub advertised_server: Option<usize>,
     pub usage: ServerUsage,
     /// The counters of the processes that have ended.
     coverage: Coverage,
     pub settings: Arc<ServerSettings>,
-    link: ServerLink,
+    pub link: ServerLink,
+    /// One element for each thread.
+    pub thread_pauses: Vec<Pauses>,
     clock: Clock,
     drift_ppm: f64,
     snapshots: BTreeMap<usize, Vec<NodeFiles>>,
@@ -125,42 +138,6 @@ pub(crate) struct Server {
     runnable_us: u64,
     next_request_id: u64,
     next_event_us: u64,
-}
-
-/// A server's network interface.
-pub(crate) struct ServerLink {
-    pub endpoint: Endpoint,
-    pub impairments: Impairments,
-    pub stream: RandomStream,
-}
-
-fn get_remote(address: std::net::SocketAddrV4) -> Remote {
-    match get_owner(address) {
-        Owner::Server(server) => Remote::Server(server),
-        Owner::Shard(_) => Remote::Client { key: address.ip().to_bits().into() },
-    }
-}
-
-impl ServerLink {
-    pub fn sample_sync_us(&mut self, network: &Network) -> u64 {
-        let fsync_ms = self.impairments.get_fsync_ms().or(network.infrastructure.fsync_ms.as_ref());
-        fsync_ms.map_or(DEFAULT_FSYNC_US, |fsync_ms| fsync_ms.sample_ms_as_us(&mut self.stream))
-    }
-
-    pub fn send_datagram(&mut self, network: &Network, now_us: u64, server: usize, datagram: Datagram) {
-        let (recipient, wire_bytes) = (get_owner(datagram.destination), datagram.get_wire_bytes());
-        let remote = get_remote(datagram.destination);
-        let added_delay_us =
-            self.impairments.filter_packet(FaultDirection::Outbound, remote, wire_bytes, &mut self.stream);
-        let path_delay_us = match recipient {
-            Owner::Server(peer) => network.sample_server_delay_us((server, peer), wire_bytes, &mut self.stream),
-            Owner::Shard(_) => Some(0),
-        };
-        if let Some((added_delay_us, path_delay_us)) = added_delay_us.zip(path_delay_us) {
-            let message = Message::Datagram(datagram);
-            self.endpoint.send_message(network, now_us, added_delay_us + path_delay_us, recipient, message);
-        }
-    }
 }
 
 impl Server {
@@ -183,17 +160,19 @@ impl Server {
         let host_start = self.settings.measures_host_time.then(Instant::now);
         self.link.endpoint.fetch_arrivals(network, end_us);
         loop {
-            let (time_us, thread, is_sync) = self.find_next_event();
+            let (time_us, event) = self.find_next_event();
             if let Some(envelope) = self.link.endpoint.pop_arrival(time_us) {
                 self.receive_message(network, envelope);
             } else if time_us >= end_us {
                 self.next_event_us = time_us;
                 break;
             } else {
+                let thread = if let Event::HalfTurn { thread_index } = event { thread_index } else { 0 };
                 set_trace_context(time_us, Some(self.threads[thread].member.id.node_id));
-                let result = match is_sync {
-                    true => self.complete_sync(network, time_us, invariants.as_deref_mut()),
-                    false => self.run_half_turn(network, time_us, thread, invariants.as_deref_mut()),
+                let result = match event {
+                    Event::HalfTurn { .. } => self.run_half_turn(network, time_us, thread, invariants.as_deref_mut()),
+                    Event::Sync => self.complete_sync(network, time_us, invariants.as_deref_mut()),
+                    Event::Registry => self.run_registry(network, time_us),
                 };
                 if let Err(reason) = result {
                     tracing::info!(reason, "the process exits");
@@ -205,15 +184,21 @@ impl Server {
         self.usage.host_time_ns += host_start.map_or(0, |start| start.elapsed().as_nanos() as u64);
     }
 
-    /// Returns the time and the thread of the next half of a turn or completed sync, and whether it is a sync.
-    fn find_next_event(&self) -> (u64, usize, bool) {
+    /// Returns the next event and its time.
+    fn find_next_event(&self) -> (u64, Event) {
         // The kernel completes a sync even while the process is stopped.
         let sync_us = self.wal_writer.as_ref().and_then(|writer| writer.completion_us);
-        let mut next_event = (sync_us.unwrap_or(u64::MAX), 0, sync_us.is_some());
+        let mut next_event = (sync_us.unwrap_or(u64::MAX), Event::Sync);
+        let registry_us =
+            self.registry.as_ref().map_or(u64::MAX, RegistryThread::get_next_event_us).max(self.runnable_us);
+        if self.pause.is_none() && registry_us < next_event.0 {
+            next_event = (registry_us, Event::Registry);
+        }
         for (index, thread) in self.threads.iter().enumerate() {
             let turn_us = thread.wake_us.max(thread.busy_until_us).max(self.runnable_us);
+            let turn_us = self.thread_pauses[index].skip_pause(turn_us);
             if self.pause.is_none() && thread.exit.is_none() && turn_us < next_event.0 {
-                next_event = (turn_us, index, false);
+                next_event = (turn_us, Event::HalfTurn { thread_index: index });
             }
         }
         next_event
@@ -223,16 +208,11 @@ impl Server {
         let link = &mut self.link;
         match message {
             Message::Datagram(datagram) => {
-                let (remote, wire_bytes) = (get_remote(datagram.source), datagram.get_wire_bytes());
-                match link.impairments.filter_packet(FaultDirection::Inbound, remote, wire_bytes, &mut link.stream) {
-                    Some(0) => self.queue_datagram(now_us, datagram),
-                    Some(delay_us) => {
-                        let message = Message::FilteredDatagram(datagram);
-                        link.endpoint.send_message(network, now_us, delay_us, Owner::Server(self.index), message);
-                    }
-                    None => {}
+                if let Some(datagram) = link.receive_datagram(network, now_us, datagram) {
+                    self.queue_datagram(now_us, datagram);
                 }
             }
+            Message::ForwardedDatagram(datagram) => link.forward_datagram(network, now_us, datagram),
             Message::FilteredDatagram(datagram) => self.queue_datagram(now_us, datagram),
             Message::ApiRequest(call) if !self.threads.is_empty() => {
                 self.next_request_id += 1;
@@ -296,13 +276,16 @@ impl Server {
         thread_index: usize,
         invariants: Option<&mut Invariants>,
     ) -> Result<(), String> {
-        let is_disk_idle = self.wal_writer.as_ref().is_some_and(|writer| writer.completion_us.is_none());
-        let Self { threads, settings, clock, link, usage, throttle, runnable_us, .. } = self;
-        let machine = Machine { network, settings, clock: *clock, link, usage, throttle, runnable_us, is_disk_idle };
+        let Self { threads, settings, clock, link, usage, throttle, runnable_us, wal_writer, .. } = self;
+        let wal_writer = wal_writer.as_mut().expect("the process runs");
+        let machine = Machine { network, settings, clock: *clock, link, usage, throttle, runnable_us, wal_writer };
         let thread = &mut threads[thread_index];
         let HalfTurn { has_ended_turn: true, submitted_batch } = thread.run_half_turn(now_us, machine) else {
             return Ok(());
         };
+        if let Some(registry) = self.registry.as_mut().filter(|_| !thread.io.registry_commands.is_empty()) {
+            registry.wake_us = registry.wake_us.min(now_us);
+        }
         if let Some(invariants) = invariants {
             invariants.check_node(now_us, thread.member.id, &thread.node, submitted_batch.map(|batch| batch.sequence));
         }

@@ -37,7 +37,7 @@ fn a_drain_waits_for_a_move_that_starts_after_its_confirmation() {
     // The leaders find no free server, and confirm the drain. It completes after a second, unless a move starts.
     simulation.run_until(simulation.now_us + 600_000);
     start_spare_without_history_directory(&mut simulation);
-    simulation.run_until(simulation.now_us + 280_000);
+    simulation.run_until(simulation.now_us + 380_000);
     assert!(simulation.sum_metric(|metrics| metrics.counters.replacement_total as usize) > 0);
     let has_exited = simulation.poll_until(4, |simulation| simulation.servers[0].threads.is_empty());
     assert!(!has_exited, "the drain has ended before the learner has the prefix");

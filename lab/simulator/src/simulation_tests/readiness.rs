@@ -1,10 +1,8 @@
 //! Readiness and drains end by evidence and not by a timeout, and name what they wait for.
 
-use std::sync::Arc;
-
 use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, PacketEffect, RemoteSet, ServerAction};
 
-use super::{SMALL_ROOM, start_cluster};
+use super::{SMALL_ROOM, start_cluster, start_configured_cluster};
 use crate::simulation::Simulation;
 
 pub(super) fn start_long_matches(server_count: usize, room_count: usize) -> Simulation {
@@ -33,7 +31,8 @@ impl Simulation {
 
 #[test]
 fn an_empty_disk_is_not_ready_while_a_paused_room_waits_for_another_server() {
-    let mut simulation = start_long_matches(4, 12);
+    // The registry keeps its majority.
+    let mut simulation = start_long_matches(5, 12);
     simulation.kill_servers(&[1, 2]);
     simulation.start_server(1, DiskState::Empty);
     assert!(!simulation.poll_readiness(1, 70), "the server is ready while rooms lack its copy");
@@ -41,6 +40,36 @@ fn an_empty_disk_is_not_ready_while_a_paused_room_waits_for_another_server() {
     assert!(message.contains("has no leader, and waits for node"), "{message}");
     simulation.start_server(2, DiskState::Intact);
     assert!(simulation.poll_readiness(1, 30), "{}", simulation.get_readiness_message(1));
+}
+
+#[test]
+fn an_empty_disk_is_not_ready_beside_one_other_server_although_the_registry_has_a_leader() {
+    let room_class = format!("{SMALL_ROOM}, match_length_s = 2, start_at_warmup = true");
+    let mut simulation = super::start_edited_cluster(3, 4, &room_class, |scenario| {
+        scenario.rooms.load_curve = vec![(0.0, 1.0), (0.001, 0.0)]
+    });
+    simulation.run_for_s(10);
+    simulation.kill_servers(&[2]);
+    // The registry then has two voters.
+    simulation.run_for_s(65);
+    simulation.kill_servers(&[1]);
+    simulation.start_server(1, DiskState::Empty);
+    assert!(!simulation.poll_readiness(1, 10), "the next step of a deploy would leave one copy");
+    let message = simulation.get_readiness_message(1);
+    assert!(message.contains("third running server"), "{message}");
+}
+
+#[test]
+fn all_servers_of_a_full_stop_exit_once_a_dead_one_is_lost() {
+    let mut simulation = start_long_matches(4, 4);
+    simulation.kill_servers(&[3]);
+    simulation.run_for_s(36);
+    (0..3).for_each(|server| simulation.execute_action(server, ServerAction::Terminate));
+    let has_exited = |simulation: &mut Simulation| {
+        (0..3)
+            .all(|server| simulation.get_first_exit(server).is_some() || simulation.servers[server].threads.is_empty())
+    };
+    assert!(simulation.poll_until(70, has_exited));
 }
 
 #[test]
@@ -67,7 +96,9 @@ fn a_server_that_starts_beside_a_running_minority_is_not_ready() {
         simulation.start_server(minority[0], disk);
         assert!(!simulation.poll_readiness(minority[0], 70), "a server is ready behind a partition");
         let message = simulation.get_readiness_message(minority[0]);
-        assert!(message.contains("most servers have failed or are cut off"), "{message}");
+        // Three of seven servers can have most of the five voters.
+        let causes = ["the registry has no leader", "most servers have failed or are cut off"];
+        assert!(causes.iter().any(|cause| message.contains(cause)), "{message}");
         minority.iter().for_each(|server| simulation.cut_links(*server, &[]));
         assert!(simulation.poll_readiness(minority[0], 20), "{}", simulation.get_readiness_message(minority[0]));
     }
@@ -105,11 +136,24 @@ fn a_returning_server_discards_the_replicas_of_rooms_that_are_archived() {
 }
 
 /// Removes one of four servers just after the rooms have ended, and deploys the others with empty disks. Server 1 gets
-/// only the start of some logs from server 2, which has no majority for them.
-fn check_deploy_after_scale_in(has_record_expired: bool) {
+/// only the start of some logs from server 2, which has no majority for them. If `are_logs_flushed`, they are
+/// in history files by then, and their tails arrive whole.
+fn check_deploy_after_scale_in(has_record_expired: bool, are_logs_flushed: bool) {
+    let has_met_case = |seed| run_deploy_after_scale_in(seed, has_record_expired, are_logs_flushed);
+    assert!((1..=64).any(has_met_case), "no seed has left server 1 with a partial log");
+}
+
+/// Returns false, without the remaining checks, if server 1 has not got the expected partial log. That is a race.
+fn run_deploy_after_scale_in(seed: u64, has_record_expired: bool, are_logs_flushed: bool) -> bool {
     let room_class = "players = 2, tick_hz = 60, input_bytes = 64, input_changes_per_s = 60, match_length_s = 10, \
                       start_at_warmup = true";
-    let mut simulation = start_cluster(4, 12, room_class);
+    let mut simulation = start_configured_cluster(4, 12, room_class, |scenario, settings| {
+        scenario.seed = seed;
+        settings.replay_retention_s = if has_record_expired { 60 } else { 3600 };
+        if !are_logs_flushed {
+            settings.flush_threshold_bytes = usize::MAX;
+        }
+    });
     simulation.run_for_s(19);
     simulation.drain_server(3, 60);
     // The simulator restarts a server after its exit.
@@ -118,10 +162,13 @@ fn check_deploy_after_scale_in(has_record_expired: bool) {
     let count_paused_rooms = |simulation: &Simulation| -> usize {
         simulation.servers[..3].iter().map(|server| server.threads[0].node.get_metrics().paused_room_count).sum()
     };
+    simulation.run_until(simulation.now_us + (seed - 1) * 37_000);
     for server in 0..3 {
         if server == 2 {
             simulation.run_for_s(1);
-            assert!(simulation.servers[1].threads[0].node.get_metrics().paused_room_count > 0);
+            if !are_logs_flushed && simulation.servers[1].threads[0].node.get_metrics().paused_room_count == 0 {
+                return false;
+            }
         }
         if has_record_expired && server == 2 {
             // The ended replicas then outlive the records of the other servers.
@@ -129,25 +176,25 @@ fn check_deploy_after_scale_in(has_record_expired: bool) {
             simulation.start_server(2, DiskState::Intact);
             simulation.run_for_s(45);
         }
-        if has_record_expired {
-            Arc::make_mut(&mut simulation.servers[server].settings).replay_retention_s = 60;
-        }
         simulation.drain_server(server, 60);
         simulation.start_server(server, DiskState::Empty);
         assert!(simulation.poll_readiness(server, 30), "{}", simulation.get_readiness_message(server));
     }
     simulation.run_for_s(10);
     assert_eq!(count_paused_rooms(&simulation), 0, "an ended room is paused");
+    true
 }
 
 #[test]
 fn a_deploy_after_a_scale_in_leaves_no_partial_replica_of_an_archived_room() {
-    check_deploy_after_scale_in(false);
+    check_deploy_after_scale_in(false, false);
+    check_deploy_after_scale_in(false, true);
 }
 
 #[test]
 fn a_deploy_after_a_scale_in_leaves_no_partial_replica_of_an_expired_room() {
-    check_deploy_after_scale_in(true);
+    check_deploy_after_scale_in(true, false);
+    check_deploy_after_scale_in(true, true);
 }
 
 #[test]

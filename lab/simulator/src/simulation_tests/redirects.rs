@@ -14,6 +14,7 @@ fn a_removed_server_redirects_for_the_whole_reconnect_window() {
     // The match starts by its join timeout, so both players are absent.
     let settings = RoomSettings::new(2, 10, 1).with_frame_limit(6000).with_join_timeout_ms(1000);
     let request = ApiRequest::CreateRoom {
+        players: Vec::new(),
         metadata: String::new(),
         settings: settings.with_reconnect_window_ms(120_000),
         seat_groups: Vec::new(),

@@ -1,10 +1,10 @@
 //! Players who reach only one of their room's servers, beside roommates who reach all.
 
-use framelog_cluster::ApiRequest;
+use framelog_cluster::{ApiRequest, ClientAddressState};
 use framelog_protocol::{LeaderPreference, SeatStatus, ServerId, Slot};
 use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, PacketEffect, RemoteSet, ServerAction};
 
-use super::start_cluster;
+use super::{start_cluster, start_configured_cluster};
 use crate::simulation::Simulation;
 
 const ROOM_CLASS: &str =
@@ -131,4 +131,20 @@ fn a_new_leader_does_not_restart_the_wait_for_the_zone_of_a_voter_without_a_link
         0,
         "rooms have not moved 25 s after the loss of their link"
     );
+}
+
+#[test]
+fn a_follower_that_misses_only_the_players_of_one_other_machine_does_not_report_its_address() {
+    let mut simulation = start_configured_cluster(3, 1, ROOM_CLASS, |scenario, settings| {
+        (scenario.simulated_machines.colocated_players, settings.has_colocated_players) = (true, true);
+    });
+    simulation.run_for_s(4);
+    let is_follower = |server: &usize| simulation.servers[*server].threads[0].node.get_metrics().led_room_count == 0;
+    let follower = (0..3).find(is_follower).unwrap();
+    block_remotes(&mut simulation, follower, &[RemoteSet::Clients { fraction: 1.0, salt: 0 }]);
+    let is_reported = |simulation: &mut Simulation| {
+        simulation.sum_metric(|metrics| usize::from(metrics.client_address_state != ClientAddressState::Usable)) > 0
+    };
+    assert!(!simulation.poll_until(15, is_reported));
+    assert_all_seats_play(&simulation);
 }

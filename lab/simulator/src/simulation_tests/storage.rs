@@ -8,18 +8,18 @@ use framelog_protocol::RoomId;
 use framelog_replication::Replica;
 use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, PacketEffect, RemoteSet, ServerAction};
 
-use super::{SMALL_ROOM, start_cluster};
+use super::{SMALL_ROOM, start_cluster, start_cluster_with_retention};
 use crate::disk::{HISTORY_DIRECTORY, WAL_DIRECTORY};
 use crate::simulation::Simulation;
 
 /// Its log grows by 123 KB a second.
-const LARGE_ROOM: &str = "players = 8, tick_hz = 120, input_bytes = 128, input_changes_per_s = 600, \
+pub(super) const LARGE_ROOM: &str = "players = 8, tick_hz = 120, input_bytes = 128, input_changes_per_s = 600, \
                           match_length_s = 100, start_at_warmup = true";
 const FILLER_PATH: &str = "/filler";
 const FILLER_BYTES: usize = 100 << 20;
 
 impl Simulation {
-    fn get_disk(&self, server: usize) -> &MemoryFileSystem {
+    pub(super) fn get_disk(&self, server: usize) -> &MemoryFileSystem {
         &self.servers[server].threads[0].file_system
     }
 
@@ -50,7 +50,7 @@ impl Simulation {
         self.execute_action(server, ServerAction::SetImpairments(Impairments::default()));
     }
 
-    fn restart_server(&mut self, server: usize, state: DiskState) {
+    pub(super) fn restart_server(&mut self, server: usize, state: DiskState) {
         self.execute_action(server, ServerAction::Kill);
         self.start_server(server, state);
     }
@@ -70,7 +70,7 @@ impl Simulation {
         self.servers[server].threads[0].node.get_rooms().map(|(room_id, _)| room_id).collect()
     }
 
-    fn list_files(&self, server: usize, directory: &str) -> Vec<String> {
+    pub(super) fn list_files(&self, server: usize, directory: &str) -> Vec<String> {
         self.get_disk(server).list_directory(Path::new(directory)).unwrap()
     }
 
@@ -141,13 +141,13 @@ fn the_tombstones_of_two_servers_do_not_remove_the_log_of_an_unstored_record() {
 /// Returns a cluster with a retention of 60 s whose servers have restarted in turn about 40 s after its first rooms
 /// ended, and those rooms. It returns about 50 s after their end.
 fn restart_before_expiry() -> (Simulation, Vec<RoomId>) {
-    let mut simulation = start_cluster(3, 4, &format!("{SMALL_ROOM}, match_length_s = 6, start_at_warmup = true"));
+    let room_class = format!("{SMALL_ROOM}, match_length_s = 6, start_at_warmup = true");
+    let mut simulation = start_cluster_with_retention(3, 4, &room_class, 60);
     simulation.run_for_s(3);
     let room_ids = simulation.list_room_ids(0);
     assert!(simulation.poll_until(20, |simulation| simulation.count_stored_records(0, &room_ids) == room_ids.len()));
     simulation.run_for_s(38);
     for server in 0..3 {
-        Arc::make_mut(&mut simulation.servers[server].settings).replay_retention_s = 60;
         simulation.restart_server(server, DiskState::Intact);
         simulation.run_for_s(4);
     }
@@ -177,9 +177,8 @@ fn an_empty_disk_does_not_restart_the_retention_of_an_ended_replica() {
 #[test]
 fn a_replica_that_learns_of_the_end_late_does_not_restart_the_retention() {
     for is_restarted in [false, true] {
-        let mut simulation = start_cluster(3, 4, &format!("{SMALL_ROOM}, match_length_s = 12, start_at_warmup = true"));
-        Arc::make_mut(&mut simulation.servers[2].settings).replay_retention_s = 60;
-        simulation.restart_server(2, DiskState::Intact);
+        let room_class = format!("{SMALL_ROOM}, match_length_s = 12, start_at_warmup = true");
+        let mut simulation = start_cluster_with_retention(3, 4, &room_class, 60);
         simulation.run_for_s(6);
         let room_ids = simulation.list_room_ids(2);
         simulation.partition_server(2, 50);
@@ -187,7 +186,8 @@ fn a_replica_that_learns_of_the_end_late_does_not_restart_the_retention() {
             simulation.restart_server(2, DiskState::Intact);
         }
         simulation.run_for_s(5);
-        assert!(!room_ids.is_empty() && simulation.count_stored_records(2, &room_ids) == room_ids.len());
+        assert!(!room_ids.is_empty());
+        assert_eq!(simulation.count_stored_records(2, &room_ids), room_ids.len(), "is_restarted = {is_restarted}");
         simulation.run_for_s(25);
         assert_eq!(simulation.count_stored_records(2, &room_ids), 0, "is_restarted = {is_restarted}");
     }
@@ -205,10 +205,8 @@ fn assert_restored_replicas_are_discarded(simulation: &mut Simulation, room_ids:
 
 /// Server 2 returns after its rooms have ended and expired, and the other disks have been emptied.
 fn check_return_after_expiry(has_drained: bool) {
-    let mut simulation = start_cluster(3, 2, &format!("{SMALL_ROOM}, match_length_s = 30, start_at_warmup = true"));
-    for server in [0, 1, 3] {
-        Arc::make_mut(&mut simulation.servers[server].settings).replay_retention_s = 60;
-    }
+    let room_class = format!("{SMALL_ROOM}, match_length_s = 30, start_at_warmup = true");
+    let mut simulation = start_cluster_with_retention(3, 2, &room_class, 60);
     simulation.run_for_s(3);
     let room_ids = simulation.list_room_ids(2);
     // A drain of one of three servers leaves the same replicas, and the simulator would restart it after its exit.
@@ -232,8 +230,7 @@ fn a_drained_server_discards_the_replicas_of_expired_rooms() {
 }
 
 #[test]
-#[should_panic(expected = "an expired room is paused")]
-fn known_issue_a_crashed_server_discards_the_replicas_of_expired_rooms() {
+fn a_crashed_server_discards_the_replicas_of_expired_rooms() {
     check_return_after_expiry(false);
 }
 
@@ -339,6 +336,9 @@ fn a_refused_flush_does_not_restart_the_verification_of_the_prefix() {
     let [_, follower, _] = simulation.list_room_servers();
     simulation.fill_disk_to_reserve(follower);
     simulation.run_for_s(3);
+    // A flush that was in progress may have released WAL segments.
+    let disk = simulation.get_disk(follower);
+    disk.set_capacity_bytes(disk.get_used_bytes() * 100 / 91);
     // File jobs take 0.25 s each, so that the verification spans several flushes.
     simulation.restart_server(follower, DiskState::Intact);
     let node = &mut simulation.servers[follower].threads[0];

@@ -98,6 +98,8 @@ fn the_only_server_that_players_reach_reports_its_blocked_drain_and_keeps_servin
             room.get_history().unwrap().get_frame_count()
         };
         assert!(count_frames(&simulation) > 600, "{} frames at 10 Hz", count_frames(&simulation));
+        let takeover_count = simulation.get_coverage().get_count("room.takeovers");
+        assert!(takeover_count <= 4, "the leader changed {takeover_count} times with server_count = {server_count}");
     }
 }
 

@@ -66,6 +66,19 @@ fn a_zone_with_a_low_disk_is_ready_only_once_it_has_space_for_the_rooms_that_lac
 }
 
 #[test]
+fn a_server_that_lacks_the_space_for_a_running_rooms_history_names_its_disk() {
+    let mut simulation = start_cluster(3, 1, super::storage::LARGE_ROOM);
+    simulation.run_for_s(3);
+    simulation.fill_disk_to_reserve(1);
+    simulation.kill_servers(&[1]);
+    simulation.run_for_s(40);
+    simulation.start_server(1, DiskState::Intact);
+    assert!(!simulation.poll_readiness(1, 8));
+    let message = simulation.get_readiness_message(1);
+    assert!(message.contains("disk space"), "{message}");
+}
+
+#[test]
 fn a_full_server_is_ready_and_the_next_one_of_its_zone_awaits_the_other_rooms() {
     let mut simulation = start_long_matches(4, 20);
     simulation.kill_servers(&[1]);

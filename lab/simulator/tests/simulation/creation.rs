@@ -4,7 +4,8 @@ use framelog_simulator::{RunOptions, run_scenario};
 
 use crate::{assert_metric_at_most, create_scenario};
 
-/// The other two cannot rule out an old disk, and so await the dead server: see journal/api-keys-wait-after-restart.md.
+/// The other two cannot rule out an old disk, and so await the dead server: see
+/// journal/registry/api-keys-wait-after-restart.md.
 #[test]
 fn creation_resumes_10_seconds_after_a_restart_of_all_servers_that_one_does_not_survive() {
     let faults = "{ at_s = 1, kind = 'kill', target = 'all', expect = 'pause', restart_after_s = 0.1 }, \

@@ -1,6 +1,7 @@
 //! A run depends on its seed alone.
 
 use framelog_record::SavedRecord;
+use framelog_scenario::Scenario;
 use framelog_simulator::{RunOptions, run_scenario, run_seed};
 
 use crate::create_scenario;
@@ -30,6 +31,47 @@ fn the_report_does_not_depend_on_the_thread_count() {
         (serde_json::to_string(&outcome.report).unwrap(), outcome.coverage, cpu_shares)
     });
     assert_eq!(sequential, parallel);
+}
+
+/// Runs `scenario` with the dense path on and off, and returns the number of appends that it has buffered.
+fn compare_dense_path(mut scenario: Scenario) -> u64 {
+    // Fewer rooms would turn on the invariants, which are slow. Fewer visits to rooms must take no less time.
+    scenario.size.single_machine.rooms = 33;
+    scenario.simulated_machines.cpu_cost_factor = f64::MIN_POSITIVE;
+    let [(buffered_count, dense), (general_count, general)] = [true, false].map(|is_enabled| {
+        let options = RunOptions { forced_dense_path: Some(is_enabled), ..RunOptions::default() };
+        let outcome = run_scenario(&scenario, &options, |_, _| {}).unwrap();
+        let counts = Vec::from_iter(outcome.coverage.iter().filter(|(name, _)| *name != "node.buffered_appends"));
+        (outcome.coverage.get_count("node.buffered_appends"), (serde_json::to_string(&outcome.report).unwrap(), counts))
+    });
+    assert_eq!((dense, general_count), (general, 0), "{}", scenario.name);
+    buffered_count
+}
+
+#[test]
+fn the_dense_path_changes_no_result() {
+    let pause = r#"{ at_s = 0.5, kind = "pause", target = "busiest", expect = "failover", duration_s = 0.4 }"#;
+    let kill = r#"{ at_s = 1.7, kind = "power_loss", target = "busiest", expect = "failover", restart_after_s = 0.3 }"#;
+    for (server_count, faults, loss_probability) in [(3, CRASH.into(), 0.0), (4, [pause, kill].join(","), 0.02)] {
+        let mut scenario = create_scenario(server_count, 4, &faults);
+        scenario.infrastructure.server_loss_probability = loss_probability;
+        assert!(compare_dense_path(scenario) > 5000);
+    }
+}
+
+#[test]
+#[ignore = "takes a minute"]
+fn the_dense_path_changes_no_result_of_a_scenario_file() {
+    for name in [
+        "pauses-then-death",
+        "slow-server",
+        "partial-partition",
+        "repeated-power-loss",
+        "reconnect-storm-with-failover",
+    ] {
+        let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
+        assert!(compare_dense_path(Scenario::load(path).unwrap()) > 1000, "{name}");
+    }
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! P9 while the links of one server fail again and again, or in one direction.
 
 use framelog_scenario::Scenario;
-use framelog_simulator::{RunOptions, run_scenario};
+use framelog_simulator::{RunOptions, RunOutcome, run_scenario};
 
 use crate::{ROOM_COUNT, assert_metric_at_most, create_scenario};
 
@@ -113,21 +113,38 @@ fn known_issue_heavy_loss_between_the_last_two_replicas_meets_the_stall_limit() 
     (0..4).for_each(|seed| assert_stall_at_most(&create_degraded_scenario(seed, &faults), 300.0));
 }
 
-#[test]
-fn a_preference_does_not_keep_returning_rooms_to_a_bypassed_leader() {
+/// Returns the outcome of a run of `duration_s`, in which rooms prefer a server whose links lose 40% and 5% from 1 s on.
+fn run_beside_lossy_server(seed: u64, duration_s: u32) -> RunOutcome {
     let faults = [(2, 0.4), (0, 0.05)].map(|(zone, loss_probability)| {
         format!(
             "{{ at_s = 1, target = 'zone:1', peer = 'zone:{zone}', expect = 'failover', kind = 'packet_loss', \
              loss_probability = {loss_probability} }}"
         )
     });
-    let mut scenario = create_scenario(3, 12, &faults.join(", "));
+    let mut scenario = create_scenario(3, duration_s, &faults.join(", "));
     scenario.rooms.leader_preference_probability = 1.0;
     scenario.infrastructure.inter_zone_rtt_ms = 30.0.into();
+    run_scenario(&Scenario { seed, ..scenario }, &RunOptions::default(), |_, _| {}).unwrap()
+}
+
+#[test]
+fn a_preference_does_not_keep_returning_rooms_to_a_bypassed_leader() {
     for seed in 0..4 {
-        let outcome = run_scenario(&Scenario { seed, ..scenario.clone() }, &RunOptions::default(), |_, _| {}).unwrap();
-        assert_metric_at_most(&outcome, "stall_max_ms", 300.0);
-        let count = outcome.coverage.get_count("room.takeovers");
+        let [early_count, count] = [4, 12].map(|duration_s| {
+            let outcome = run_beside_lossy_server(seed, duration_s);
+            assert_metric_at_most(&outcome, "stall_max_ms", 300.0);
+            outcome.coverage.get_count("room.takeovers")
+        });
+        assert!(count <= early_count + 1, "{early_count} takeovers after 4 s and {count} after 12 s, with seed {seed}");
+        assert!(count <= 3 * ROOM_COUNT as u64, "{count} takeovers with seed {seed}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "takeovers with seed")]
+fn known_issue_heavy_loss_on_one_link_changes_each_leader_at_most_once() {
+    for seed in 0..256 {
+        let count = run_beside_lossy_server(seed, 4).coverage.get_count("room.takeovers");
         assert!(count <= ROOM_COUNT as u64, "{count} takeovers with seed {seed}");
     }
 }

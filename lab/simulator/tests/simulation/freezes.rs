@@ -65,7 +65,7 @@ fn earlier_pauses_do_not_lengthen_the_stall_of_a_crash() {
 }
 
 #[test]
-fn a_player_who_drops_during_a_failover_freezes_no_roommate() {
+fn a_player_who_drops_during_a_failover_freezes_no_other_player() {
     let faults_and_events = "{ at_s = 2, kind = 'power_loss', target = 'busiest', expect = 'failover' }]
         client_events = [{ at_s = 2, kind = 'outage', select = 'seats:0', absence_s = 1 }";
     let outcome = simulate_scenario(&disable_deferral(create_scenario(3, 5, faults_and_events)));
@@ -73,7 +73,7 @@ fn a_player_who_drops_during_a_failover_freezes_no_roommate() {
 }
 
 #[test]
-fn a_player_who_drops_during_a_pause_of_all_servers_freezes_no_roommate() {
+fn a_player_who_drops_during_a_pause_of_all_servers_freezes_no_other_player() {
     let faults_and_events = "{ at_s = 2, kind = 'pause', target = 'all', duration_s = 0.11 }]
         client_events = [{ at_s = 2, kind = 'outage', select = 'seats:0', absence_s = 1 }";
     let outcome = simulate_scenario(&disable_deferral(create_scenario(3, 5, faults_and_events)));
@@ -86,6 +86,22 @@ fn a_server_that_takes_over_just_after_its_own_pause_keeps_the_schedule() {
         .map(|(zone, at_s)| format!("{{ at_s = {at_s}, kind = 'pause', target = 'zone:{zone}', duration_s = 0.13 }}"));
     let outcome = simulate_scenario(&disable_deferral(create_scenario(3, 6, &pauses.join(", "))));
     assert_eq!(get_metric(&outcome, "clean_match_share"), 1.0, "{}", outcome.report);
+}
+
+#[test]
+fn a_leader_that_is_replaced_during_its_pause_does_not_relay_its_backlog() {
+    let pause = "{ at_s = 2, kind = 'pause', target = 'busiest', duration_s = 0.12 }";
+    let coverage = simulate_scenario(&disable_deferral(create_scenario(3, 3, pause))).coverage;
+    assert!(coverage.get_count("room.takeovers") > 0);
+    assert_eq!(coverage.get_count("room.relayed_messages"), 0);
+}
+
+#[test]
+fn a_pause_of_two_servers_changes_no_leader() {
+    let pauses =
+        [1, 2].map(|zone| format!("{{ at_s = 2, kind = 'pause', target = 'zone:{zone}', duration_s = 0.11 }}"));
+    let outcome = simulate_scenario(&disable_deferral(create_scenario(3, 3, &pauses.join(", "))));
+    assert_eq!(outcome.coverage.get_count("room.takeovers"), 0);
 }
 
 #[test]

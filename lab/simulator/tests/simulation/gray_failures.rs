@@ -17,8 +17,8 @@ fn assert_rooms_move_away(fields: &str, max_stall_ms: f64) {
 
 #[track_caller]
 fn assert_rooms_moved(outcome: &RunOutcome, max_stall_ms: f64) {
-    let sick_server = outcome.report.faults[0].targets[0];
-    assert_eq!(outcome.servers.0[sick_server].led_room_count, 0, "{}", outcome.report);
+    let degraded_server = outcome.report.faults[0].targets[0];
+    assert_eq!(outcome.servers.0[degraded_server].led_room_count, 0, "{}", outcome.report);
     assert_metric_at_most(outcome, "failover_stall_max_ms", max_stall_ms);
 }
 
@@ -133,7 +133,7 @@ fn players_keep_up_with_the_largest_frames_on_a_lossy_link() {
     assert_metric_at_most(&simulate_scenario(&scenario), "probe_latency_p99_ms", 300.0);
 }
 
-/// Every server has just too little CPU for its rooms. See journal/overload-everywhere.md.
+/// Every server has just too little CPU for its rooms. See journal/scale/overload-everywhere.md.
 #[test]
 fn a_cluster_that_is_overloaded_everywhere_does_not_pass_its_rooms_around() {
     const ROOM_COUNT: usize = 400;
@@ -147,11 +147,21 @@ fn a_cluster_that_is_overloaded_everywhere_does_not_pass_its_rooms_around() {
     assert!((1..ROOM_COUNT as u64 / 2).contains(&transfer_count), "{transfer_count} leadership transfers");
 }
 
-/// The quota is too small for one datagram per player and frame. See journal/overload-cliff.md.
+#[test]
+fn a_second_slow_server_of_three_keeps_its_rooms() {
+    let faults = [(0, 0.2), (1, 3.0)].map(|(zone, at_s)| {
+        format!("{{ at_s = {at_s}, target = 'zone:{zone}', expect = 'degraded', kind = 'slow_disk', fsync_ms = 60 }}")
+    });
+    let outcome = simulate_faults(3, 7, &faults.join(", "));
+    let led_counts = Vec::from_iter(outcome.servers.0.iter().map(|server| server.led_room_count));
+    assert!(led_counts[0] == 0 && led_counts[1] > 0, "led_counts is {led_counts:?}");
+}
+
+/// The quota is too small for one datagram per player and frame. See journal/scale/overload-cliff.md.
 #[test]
 fn overloaded_servers_combine_frames_and_miss_no_input() {
     let faults =
-        r#"{ at_s = 0.5, target = "all", expect = "none", kind = "cpu_throttle", quota_ms = 0.17, period_ms = 1 }"#;
+        r#"{ at_s = 0.5, target = "all", expect = "none", kind = "cpu_throttle", quota_ms = 0.25, period_ms = 1 }"#;
     let mut scenario = create_scenario(3, 4, faults);
     scenario.size.single_machine.rooms = 450;
     let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();

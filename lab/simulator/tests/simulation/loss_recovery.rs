@@ -100,8 +100,9 @@ fn a_player_catches_up_with_the_largest_frames_within_10_s_on_a_distant_and_loss
 }
 
 /// Asserts the target of `other-networks` for its `mobile_5g` profile, at a prediction window of 8 frames.
-fn assert_mobile_freezes_meet_the_target(fsync_ms: f64) {
+fn assert_mobile_freezes_meet_the_target(fsync_ms: f64, seed_offset: u64) {
     let mut scenario = Scenario::parse(OTHER_NETWORKS).unwrap();
+    scenario.seed += seed_offset;
     scenario.room_classes.truncate(1);
     scenario.room_classes[0].share = 1.0;
     scenario.network_mix = [("mobile_5g".into(), 1.0)].into();
@@ -114,13 +115,13 @@ fn assert_mobile_freezes_meet_the_target(fsync_ms: f64) {
 
 #[test]
 fn a_mobile_link_with_a_short_window_freezes_like_the_reference_if_syncs_are_fast() {
-    assert_mobile_freezes_meet_the_target(0.5);
+    assert_mobile_freezes_meet_the_target(0.5, 0);
 }
 
 #[test]
 #[should_panic(expected = "freeze_vs_reference_max exceeds 1.25")]
 fn known_issue_a_mobile_link_with_a_short_window_freezes_like_the_reference_if_syncs_take_8_ms() {
-    assert_mobile_freezes_meet_the_target(8.0);
+    (0..16).for_each(|seed_offset| assert_mobile_freezes_meet_the_target(8.0, seed_offset));
 }
 
 #[test]

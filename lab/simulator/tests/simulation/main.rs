@@ -2,6 +2,7 @@
 
 mod catch_up;
 mod client_scripts;
+mod colocation;
 mod creation;
 mod determinism;
 mod failover;
@@ -11,8 +12,10 @@ mod gray_failures;
 mod history;
 mod leader_preferences;
 mod loss_recovery;
+mod machines;
 mod operations;
 mod outages;
+mod overload;
 mod reconnects;
 mod recovery;
 mod redundancy;

@@ -65,7 +65,8 @@ fn an_ended_room_is_under_replicated_only_while_a_player_lacks_its_last_frames()
     let count_under_replicated_rooms = |faults: &str| {
         let crash = r#"{ at_s = 3, kind = "power_loss", target = "zone:0", expect = "failover" }"#;
         let mut scenario = create_scenario(3, 4, &format!("{faults} {crash}"));
-        scenario.room_classes[0].match_length_s = 4.0.into();
+        // The wait for an absent player ends before the crash. A new leader would start it again.
+        scenario.room_classes[0].match_length_s = 3.05.into();
         let servers = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap().servers.0;
         assert!(servers.iter().all(|server| server.replica_count == 0), "every match has ended");
         servers.iter().map(|server| server.under_replicated_room_count).sum::<usize>()

@@ -6,7 +6,7 @@ use framelog_simulator::{RunOptions, run_scenario};
 use crate::{assert_metric_at_most, create_scenario};
 
 #[test]
-fn mass_disconnect_of_links_with_earlier_spikes_delays_roommates_by_at_most_one_tick() {
+fn mass_disconnect_of_links_with_earlier_spikes_delays_other_players_by_at_most_one_tick() {
     let text = r#"
         schema_version = 1
         name = "outage"
@@ -30,12 +30,13 @@ fn mass_disconnect_of_links_with_earlier_spikes_delays_roommates_by_at_most_one_
 
 #[test]
 #[should_panic(expected = "roommate_p99_increase_ms exceeds 17")]
-fn known_issue_mass_disconnect_in_a_small_cluster_delays_roommates_by_at_most_one_tick() {
+fn known_issue_mass_disconnect_in_a_small_cluster_delays_other_players_by_at_most_one_tick() {
     let text = include_str!("../../../../scenarios/reconnect-storm-with-failover.toml");
     let mut scenario = Scenario::parse(text).unwrap();
     (scenario.size.single_machine.rooms, scenario.duration_s) = (60, 36.0);
     let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
     assert!(outcome.report.passed, "{}", outcome.report);
+    assert_metric_at_most(&outcome, "roommate_p99_increase_ms", 50.0);
     assert_metric_at_most(&outcome, "roommate_p99_increase_ms", 17.0);
 }
 

@@ -139,7 +139,7 @@ fn a_size_limit_that_only_the_largest_frames_exceed_stalls_no_room() {
 
 /// Returns a scenario of three zones that ends 30 s after the `faults` have begun in zone 1. Each has the fields of a
 /// TOML table.
-fn create_sick_zone_scenario(server_count: usize, faults: &[&str]) -> Scenario {
+fn create_degraded_zone_scenario(server_count: usize, faults: &[&str]) -> Scenario {
     let format_fault = |fields| format!(r#"{{ at_s = 2, target = "zone:1", expect = "failover", {fields} }},"#);
     let mut scenario = create_scenario(server_count, 32, &String::from_iter(faults.iter().map(format_fault)));
     (scenario.infrastructure.zones, scenario.size.single_machine.rooms) = (3, 1);
@@ -148,7 +148,7 @@ fn create_sick_zone_scenario(server_count: usize, faults: &[&str]) -> Scenario {
 }
 
 #[track_caller]
-fn assert_sick_zone_is_replaced(scenario: &Scenario) {
+fn assert_degraded_zone_is_replaced(scenario: &Scenario) {
     let outcome = run_scenario(scenario, &RunOptions::default(), |_, _| {}).unwrap();
     assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
     let healthy_servers = [0, 2, 3].map(|index| &outcome.servers.0[index]);
@@ -185,23 +185,23 @@ fn a_server_that_has_been_distant_since_its_start_is_healthy() {
 
 #[test]
 fn the_waits_for_a_zone_and_for_an_acknowledgement_overlap() {
-    let mut scenario = create_sick_zone_scenario(4, &[r#"kind = "power_loss""#]);
+    let mut scenario = create_degraded_zone_scenario(4, &[r#"kind = "power_loss""#]);
     scenario.rooms.probe_fraction = 0.0;
     scenario.behaviors = vec![toml::from_str("kind = 'stuck_ack'\nfraction = 1\ninterval_s = 1").unwrap()];
-    assert_sick_zone_is_replaced(&scenario);
+    assert_degraded_zone_is_replaced(&scenario);
 }
 
 #[test]
 fn a_replica_does_not_move_between_the_threads_of_a_server_that_players_cannot_reach() {
-    let mut scenario = create_sick_zone_scenario(4, &[r#"kind = "partition", peer = "clients""#]);
+    let mut scenario = create_degraded_zone_scenario(4, &[r#"kind = "partition", peer = "clients""#]);
     scenario.size.single_machine.cores_per_server = Some(3);
-    assert_sick_zone_is_replaced(&scenario);
+    assert_degraded_zone_is_replaced(&scenario);
 }
 
 #[test]
 fn a_replica_that_its_only_player_cannot_reach_moves_away_and_does_not_return() {
     for thread_count in [1, 3] {
-        let mut scenario = create_sick_zone_scenario(4, &[r#"kind = "partition", peer = "clients""#]);
+        let mut scenario = create_degraded_zone_scenario(4, &[r#"kind = "partition", peer = "clients""#]);
         scenario.room_classes[0].players = 1.0.into();
         scenario.size.single_machine.cores_per_server = Some(thread_count);
         let outcome = run_scenario(&scenario, &RunOptions::default(), |_, _| {}).unwrap();
@@ -253,7 +253,7 @@ fn a_learner_that_restarts_before_each_promotion_is_displaced() {
         r#"kind = "slow_disk", fsync_ms = 70"#,
         r#"kind = "power_loss", restart_after_s = 0.12, repeat_count = 124, repeat_interval_s = 0.24"#,
     ];
-    assert_sick_zone_is_replaced(&create_sick_zone_scenario(5, &faults));
+    assert_degraded_zone_is_replaced(&create_degraded_zone_scenario(5, &faults));
 }
 
 #[test]

@@ -12,6 +12,7 @@ fn the_first_seeds_pass_and_reach_every_recovery_rule() {
         "disk.restored_from_snapshot",
         "log.joint_configurations",
         "log.truncations",
+        "node.buffered_appends",
         "node.leadership_transfers",
         "node.replacements",
         "room.recoveries_by_all_replicas",
@@ -49,11 +50,13 @@ fn a_player_at_a_replica_with_a_hung_disk_does_not_restart_the_wait_of_its_repla
     assert!(outcome.failure.is_none(), "{:?}", outcome.failure);
 }
 
-/// These stalls have no directed test: see journal/varied-seeds.md. A change of any message can alter a seed's course.
+/// These stalls have no directed test: see journal/testing/varied-seeds.md. A change of any message can alter a seed's
+/// course.
 #[test]
-#[should_panic(expected = "a stall exceeds")]
-fn known_issue_seeds_with_stalls_of_other_causes_pass() {
-    for seed in [63001607, 63002535, 63003725, 63004987, 62001568, 62001814, 62005871, 60017028, 60021244, 60021528] {
+fn seeds_that_have_had_stalls_of_other_causes_pass() {
+    for seed in
+        [63001607, 63002535, 63003725, 63004987, 62001568, 62001814, 62005871, 60017028, 60021244, 60021528, 72000516]
+    {
         assert_eq!(run_seed(seed).failure, None, "seed {seed}");
     }
 }
@@ -63,8 +66,9 @@ fn a_room_whose_only_player_relaunches_survives_a_death_30_s_after_a_disk_has_hu
     assert_eq!(run_seed(70000349).failure, None);
 }
 
-/// These failed on causes that are still undiagnosed: see journal/final-checks.md, replay-without-a-copy-blocks-readiness.md
-/// and slow-creation-beside-a-sick-server.md. Their courses have changed since, so they no longer show those bugs.
+/// These have failed on slow readiness, creations, drains and joins: see journal/reviews/final-checks.md,
+/// replay-without-a-copy-blocks-readiness.md and slow-creation-beside-a-sick-server.md. Their courses have changed
+/// since, so they may not reach those causes.
 #[test]
 fn seeds_with_slow_readiness_creations_drains_and_joins_pass() {
     for seed in [70014666, 70002036, 70016794, 70022477, 70037307, 70041578, 70072662] {

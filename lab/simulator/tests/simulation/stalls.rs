@@ -84,6 +84,22 @@ fn large_frames_do_not_wait_for_the_validation_of_a_new_address() {
 }
 
 #[test]
+fn second_paths_that_come_and_go_around_a_failover_meet_the_stall_limit() {
+    for seed in 0..8 {
+        let mut scenario =
+            create_scenario(3, 5, "{ at_s = 2, target = 'zone:1', expect = 'failover', kind = 'power_loss' }");
+        let event = format!(
+            "at_s = {}\nkind = 'second_path'\nblackhole_probability = 0.5\n\
+             added_delay_ms = {{ dist = 'uniform', min = -30, max = 30 }}\nduration_s = {{ dist = 'uniform', min = 0, max = 3 }}",
+            0.5 + 0.25 * seed as f64
+        );
+        scenario.client_events.push(toml::from_str(&event).unwrap());
+        scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = Distribution::Uniform { min: 20.0, max: 200.0 };
+        assert_stall_limit(&Scenario { seed, ..scenario });
+    }
+}
+
+#[test]
 fn frames_continue_through_a_failover_during_the_handshakes_with_a_new_member() {
     assert_stall_limit(&create_distant_scenario(&[
         "at_s = 0.5, target = 'zone:1', kind = 'power_loss', restart_after_s = 1",
@@ -249,15 +265,17 @@ fn known_issue_a_rebind_while_a_large_command_waits_meets_the_stall_limit() {
 }
 
 #[test]
-#[should_panic(expected = "stall_max_ms exceeds 300")]
-fn known_issue_a_size_limit_between_servers_after_a_wait_for_a_player_meets_the_stall_limit() {
+fn a_size_limit_between_servers_after_a_wait_for_a_player_meets_the_stall_limit() {
     // Single frames fit. The frames that follow the wait are sent together, and do not.
     let fault = "{ at_s = 1, target = 'zone:1', expect = 'failover', kind = 'mtu_blackhole', mtu_bytes = 300 }";
     let mut scenario = create_scenario(3, 3, fault);
     (scenario.room_classes[0].input_changes_per_s, scenario.infrastructure.inter_zone_rtt_ms) =
         (120.0.into(), 8.0.into());
-    let outage = "at_s = 1.3\nkind = 'outage'\nselect = 'seats:0'\nabsence_s = 0.2";
-    scenario.client_events.push(toml::from_str(outage).unwrap());
+    // Only a link that has had a spike gets a long wait.
+    for (at_s, absence_s) in [(0.5, 0.05), (1.3, 0.2)] {
+        let outage = format!("at_s = {at_s}\nkind = 'outage'\nselect = 'seats:0'\nabsence_s = {absence_s}");
+        scenario.client_events.push(toml::from_str(&outage).unwrap());
+    }
     (0..64).for_each(|seed| assert_only_stall_limit(&Scenario { seed, ..scenario.clone() }));
 }
 

@@ -1,7 +1,8 @@
 //! The result feed and the room listing through a killed server, a drain and a restart of all servers.
 
 use std::collections::BTreeMap;
-use std::time::Instant;
+use std::process::Command;
+use std::time::{Duration, Instant};
 
 use framelog_runner::{ApiCallError, ApiClient, ClusterOptions, LocalCluster};
 use framelog_scenario::{DiskState, RestartDisk};
@@ -114,13 +115,12 @@ fn every_ended_match_is_reported_and_listed_through_a_kill_a_drain_and_a_restart
     cluster.kill_server(1);
     clients.iter_mut().for_each(|client| client.session.leave());
     play_until(&mut clients, "the players have left", |client| client.session.is_closed());
-    assert_eq!(list_rooms(api, None, 7, false), None);
     wait_until("the feed has the results while a server is down", || {
-        assert!(!reader.read_pages(api));
-        expected.keys().chain([&room.room_id]).all(|room_id| reader.results.contains_key(room_id))
+        reader.read_pages(api)
+            && expected.keys().chain([&room.room_id]).all(|room_id| reader.results.contains_key(room_id))
     });
     assert!(reader.results[&room.room_id].last_frame >= Some(9));
-    let room_ids = list_rooms(api, None, 7, true).unwrap();
+    let room_ids = list_rooms(api, None, 7, false).unwrap();
     assert!(expected.keys().all(|room_id| room_ids.contains(room_id)));
     cluster.start_server(1, RestartDisk { state: DiskState::Empty, ..RestartDisk::default() }).unwrap();
     cluster.wait_until_ready().unwrap();
@@ -141,6 +141,31 @@ fn every_ended_match_is_reported_and_listed_through_a_kill_a_drain_and_a_restart
         wait_until("the server is ready", || cluster.get_api_client(index).is_ready());
     }
     assert_all_reported(cluster.get_api_client(3), &mut reader, &expected);
+}
+
+#[test]
+fn the_expire_command_deletes_older_results_on_every_server() {
+    let cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
+    let api = cluster.get_api_client(0);
+    let expire_results = |age| {
+        let mut command = Command::new(PROGRAM);
+        command.args(["results", "expire", "--url", api.get_base_url(), "--api-key", cluster.get_api_key()]);
+        command.args(["--older-than", age]).output().unwrap().status.code()
+    };
+    let room_ids = Vec::from_iter(create_ended_rooms(api, 5).into_keys());
+    std::thread::sleep(Duration::from_millis(3500));
+    assert_eq!(["", "-1s", "soon", "200years", "1h"].map(expire_results), [2, 2, 2, 2, 0].map(Some));
+    assert_eq!(list_rooms(api, None, 10, false).as_ref(), Some(&room_ids));
+    assert_eq!(expire_results("1s"), Some(0));
+    assert_eq!(list_rooms(api, None, 10, false), Some(Vec::new()));
+    wait_until("every server has deleted the results", || {
+        let is_denied =
+            |room_id: &String| matches!(api.inspect_room(room_id), Err(ApiCallError::Refused { status: 404, .. }));
+        let is_empty = |index| {
+            cluster.get_api_client(index).fetch_metrics().unwrap().contains("framelog_archived_rooms{thread=\"0\"} 0")
+        };
+        room_ids.iter().all(is_denied) && (0..3).all(is_empty)
+    });
 }
 
 #[test]

@@ -132,7 +132,7 @@ impl Device {
             Some(checkpoint) => UdpSession::resume(token, checkpoint, config),
             None => UdpSession::connect(token, config),
         });
-        App { device: self, session: session.unwrap(), longest_advance: Duration::ZERO }
+        App { device: self, session: session.unwrap(), longest_advance: Duration::ZERO, frozen_count: 0 }
     }
 }
 
@@ -143,6 +143,7 @@ pub struct App<'a> {
     device: &'a Device,
     pub session: UdpSession,
     pub longest_advance: Duration,
+    pub frozen_count: u32,
 }
 
 impl App<'_> {
@@ -151,7 +152,7 @@ impl App<'_> {
         let seat = self.session.get_local_seats().iter().next().unwrap();
         self.session.add_local_input(seat, &[frames.len() as u8]).unwrap();
         let start = Instant::now();
-        self.device.host.run_inside(|| self.session.advance());
+        self.frozen_count += u32::from(self.device.host.run_inside(|| self.session.advance()).is_frozen);
         self.longest_advance = self.longest_advance.max(start.elapsed());
         let mut played_frame = None;
         while let Some(request) = self.session.poll_request() {

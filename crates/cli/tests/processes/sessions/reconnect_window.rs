@@ -32,7 +32,7 @@ fn a_leader_stopped_for_two_seconds_does_not_extend_the_window() {
 /// A woken server reads its peer socket first. Only if that is empty does it read the players' old datagrams as the leader.
 #[test]
 #[ignore = "takes 25 s"]
-fn a_stopped_leader_that_has_not_heard_of_its_successor_does_not_extend_the_window() {
+fn a_stopped_leader_that_has_no_notice_of_its_successor_does_not_extend_the_window() {
     check_window_after_leader_stop(true);
 }
 

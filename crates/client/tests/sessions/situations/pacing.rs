@@ -62,12 +62,12 @@ fn spectator_buffer_settles_at_the_size_that_its_link_needs() {
 }
 
 /// Returns a match at 60 ms RTT whose first player takes 7 ms per simulated frame, and renders at up to 60 Hz.
-pub fn start_slow_device_match(roommate_change_probability: f64) -> World {
+pub fn start_slow_device_match(other_player_change_probability: f64) -> World {
     let mut world = World::with_players(SETTINGS, SessionConfig::default());
     world.players.iter_mut().for_each(|player| player.set_rtt_ms(60));
     world.players[0].frame_cost_us = 7000;
     world.players[0].render_interval_us = Some(16_667);
-    world.players[1].change_probability = roommate_change_probability;
+    world.players[1].change_probability = other_player_change_probability;
     world
 }
 

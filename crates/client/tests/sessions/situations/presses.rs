@@ -125,7 +125,7 @@ fn presses_made_over_a_second_before_a_reconnect_are_dropped() {
 }
 
 #[test]
-fn prediction_does_not_repeat_the_press_of_a_roommate() {
+fn prediction_does_not_repeat_the_press_of_another_player() {
     let mut world = start_match(60, PRESS_MASK);
     (world.players[0].change_probability, world.players[0].press_probability) = (0.0, None);
     world.players[0].session.add_local_input(0, &[0; 8]).unwrap();

@@ -1,11 +1,12 @@
 //! Servers start behind a partition, where the majority takes them for gone or has never heard of them. It must not deny
 //! a room that they create.
 
-use framelog_cluster::{ApiError, ApiRequest, ApiResponse, UnavailableReason};
+use framelog_cluster::{ApiRequest, ApiResponse};
+use framelog_protocol::RoomId;
 
 use super::{inspect_room, skip_minutes};
 use crate::handover::NOT_FOUND;
-use crate::harness::Network;
+use crate::harness::{Network, get_node_index};
 use crate::lifecycle::drain_nodes;
 
 /// What one of the first servers does. The last two stay on the majority's side.
@@ -26,28 +27,41 @@ fn create_network(seed: u64, server_count: usize) -> Network {
     network
 }
 
-/// Asks each node of side 1 for a room. Returns the number of rooms, after asserting that `reader` denies none.
-fn check_minority_rooms(network: &mut Network, reader: usize, description: &str) -> usize {
+/// Asks each node of side 1 for a room. Asserts that `reader` denies neither those that are created nor `earlier_room_id`.
+fn check_minority_rooms(network: &mut Network, reader: usize, earlier_room_id: RoomId, description: &str) {
     let indices = Vec::from_iter((0..network.nodes.len()).filter(|index| network.nodes[*index].side == 1));
-    let mut room_ids = Vec::new();
+    let mut room_ids = vec![earlier_room_id];
     for delay_ms in [350, 20_000] {
         network.run_for_ms(delay_ms);
         room_ids.extend(indices.iter().filter_map(|index| Some(network.create_room(*index, None).ok()?.room_id)));
     }
-    // The wait for a single failed server ends after 75 minutes.
     for minute_count in [1, 80] {
-        let Some(&room_id) = room_ids.last() else { break };
         skip_minutes(network, minute_count);
-        assert_ne!(inspect_room(network, reader, room_id), NOT_FOUND, "after {minute_count} minutes: {description}");
-        let request = ApiRequest::ListRooms { previous_room_id: None, phase: None, limit: 100 };
-        let is_complete = matches!(network.call_api(reader, request), ApiResponse::Rooms(page) if page.is_complete);
-        assert!(!is_complete, "a listing omits a room after {minute_count} minutes: {description}");
+        for &room_id in &room_ids {
+            assert_ne!(
+                inspect_room(network, reader, room_id),
+                NOT_FOUND,
+                "after {minute_count} minutes: {description}"
+            );
+            let request = ApiRequest::ListRooms { previous_room_id: None, phase: None, limit: 100 };
+            let omits_room = matches!(network.call_api(reader, request),
+            ApiResponse::Rooms(page) if page.is_complete && page.rooms.iter().all(|room| room.0 != room_id));
+            assert!(!omits_room, "a listing omits a room after {minute_count} minutes: {description}");
+        }
     }
-    room_ids.len()
 }
 
 fn check_roles(seed: u64, roles: &[Role], has_new_server: bool) {
     let mut network = create_network(seed, roles.len() + 2);
+    // The harness's drains move no room, so one that has only drained holders would be lost.
+    let room_id = (0..100).find_map(|_| {
+        let room_id = network.create_room(0, None).unwrap().room_id;
+        network.world.rooms[&room_id]
+            .members
+            .iter()
+            .any(|member| get_node_index(member) >= roles.len())
+            .then_some(room_id)
+    });
     let list_indices = |expected: Role| Vec::from_iter((0..roles.len()).filter(|index| roles[*index] == expected));
     let cut_off_indices = list_indices(Role::IsCutOff);
     cut_off_indices.iter().for_each(|index| network.nodes[*index].side = 1);
@@ -66,9 +80,7 @@ fn check_roles(seed: u64, roles: &[Role], has_new_server: bool) {
         network.nodes.last_mut().unwrap().side = 1;
     }
     let description = format!("{roles:?}, has_new_server = {has_new_server}");
-    let room_count = check_minority_rooms(&mut network, roles.len(), &description);
-    let must_create_rooms = cut_off_indices.len() == 2 && drained_indices.is_empty();
-    assert!(room_count > 0 || !must_create_rooms, "two cut-off servers create no room: {description}");
+    check_minority_rooms(&mut network, roles.len(), room_id.unwrap(), &description);
 }
 
 #[test]
@@ -84,34 +96,15 @@ fn no_server_that_starts_behind_a_partition_gets_its_rooms_denied() {
 }
 
 /// Five servers drain in turn. The first four start behind a partition, and the last starts beside a new one.
-fn restart_after_gradual_full_stop() -> Network {
+#[test]
+fn the_last_server_of_a_gradual_full_stop_denies_no_room_of_the_others() {
     let mut network = create_network(0, 5);
+    let room_id = network.create_room(0, None).unwrap().room_id;
     (0..5).for_each(|index| drain_nodes(&mut network, &[index]));
     network.add_server(1, 1);
     for index in 0..6 {
         network.nodes[index].side = usize::from(index < 4);
         network.start_node(index);
     }
-    network
-}
-
-#[test]
-fn the_last_server_of_a_gradual_full_stop_denies_no_room_of_the_others() {
-    check_minority_rooms(&mut restart_after_gradual_full_stop(), 4, "a gradual full stop");
-}
-
-#[test]
-fn the_refusal_after_a_gradual_full_stop_names_the_last_server_and_ends_with_the_partition() {
-    let mut network = restart_after_gradual_full_stop();
-    network.run_for_ms(70_000);
-    let error = network.create_room(0, None).unwrap_err();
-    assert!(
-        matches!(error, ApiError::Unavailable { reason: UnavailableReason::MissingMajority { .. }, .. }),
-        "{error:?}"
-    );
-    assert!(error.to_string().contains("ids are 4)"), "{error}");
-    network.nodes.iter_mut().for_each(|node| node.side = 0);
-    network.wait_until_converged(10_000);
-    network.run_for_ms(200);
-    (0..6).for_each(|index| _ = network.create_room(index, None).unwrap());
+    check_minority_rooms(&mut network, 4, room_id, "a gradual full stop");
 }

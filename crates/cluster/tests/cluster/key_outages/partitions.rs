@@ -5,6 +5,7 @@ use framelog_cluster::{ApiRequest, ApiResponse};
 use super::{Event, Execution, KEY_COUNT};
 use crate::harness::Network;
 use crate::lifecycle::{drain_nodes, is_api_complete};
+use crate::registry::recover_as_suggested;
 
 impl Execution {
     fn cut_off_servers(&mut self, indices: &[usize]) {
@@ -125,7 +126,7 @@ fn no_server_that_starts_as_a_partition_begins_lets_both_sides_bind_a_key() {
 }
 
 #[test]
-fn a_zone_that_is_cut_off_while_another_has_drained_stops_no_key() {
+fn a_zone_that_is_cut_off_while_another_has_drained_takes_one_command_at_most() {
     let cases = [(3, &[1][..]), (5, &[2]), (6, &[1, 4]), (7, &[1, 4]), (9, &[1, 4, 7])];
     for ((server_count, drained), has_empty_disks) in cases.into_iter().flat_map(|case| [(case, false), (case, true)]) {
         let description = format!("{server_count} servers, has_empty_disks = {has_empty_disks}");
@@ -139,6 +140,12 @@ fn a_zone_that_is_cut_off_while_another_has_drained_stops_no_key() {
         drained.iter().for_each(|index| start_node(&mut execution.network, *index));
         execution.network.run_for_ms(30_000);
         execution.request_keys(&lost_zone, 8);
+        // An empty disk is no voter, and the remaining zones may have had most voters in the lost one.
+        if execution.request_keys(&[1, 2], 8).is_empty() && (has_empty_disks || server_count > 3) {
+            lost_zone.iter().for_each(|index| execution.network.stop_node(*index));
+            recover_as_suggested(&mut execution.network, 1);
+            execution.room_ids.clear();
+        }
         assert_eq!(execution.request_keys(&[1, 2], 8).len(), 8, "{}", execution.description);
     }
 }
@@ -288,46 +295,12 @@ fn check_drained_server_on_both_sides(has_crash: bool) {
     execution.request_keys(&[0, 2], 8);
 }
 
-/// Servers 0 and 2 see the same as in the case of three servers and empty disks of
-/// `a_zone_that_is_cut_off_while_another_has_drained_stops_no_key`, in which they must bind keys.
 #[test]
-#[should_panic(expected = "has a second room")]
-fn known_issue_a_drained_server_with_an_empty_disk_makes_no_second_room_beside_a_cut_off_one() {
+fn a_drained_server_with_an_empty_disk_makes_no_second_room_beside_a_cut_off_one() {
     check_drained_server_on_both_sides(false);
 }
 
 #[test]
-#[should_panic(expected = "has a second room")]
-fn known_issue_a_drained_server_with_an_empty_disk_makes_no_second_room_beside_a_restarted_one() {
+fn a_drained_server_with_an_empty_disk_makes_no_second_room_beside_a_restarted_one() {
     check_drained_server_on_both_sides(true);
-}
-
-/// Both sides form a cluster and agree on voters. They meet for `contact_ms`, and are then split in another way.
-fn check_meeting_of_two_lists(seed: u64, contact_ms: u64, final_mask: u32) {
-    let mut network = Network::new(seed);
-    (0..7).for_each(|index| network.add_server(index % 3, 1));
-    network.config.seed_addresses = network.nodes.iter().map(|node| node.member.peer_address).collect();
-    let execution = &mut Execution::new(network, format!("seed {seed}, {contact_ms} ms, mask {final_mask:b}"));
-    execution.cut_off_servers(&[0, 1, 2]);
-    (0..7).for_each(|index| execution.network.start_node(index));
-    execution.network.run_for_ms(5000);
-    for (side, key_indices) in execution.list_sides().iter().zip([0..4, 4..8]) {
-        assert_eq!(execution.request_listed_keys(side, Vec::from_iter(key_indices)).len(), 4);
-    }
-    execution.network.nodes.iter_mut().for_each(|node| node.side = 0);
-    execution.network.wait_until_converged(10_000);
-    execution.network.run_for_ms(contact_ms);
-    execution.cut_off_servers(&Vec::from_iter((0..7).filter(|index| final_mask >> index & 1 == 1)));
-    execution.network.run_for_ms(20_000);
-    execution.list_sides().iter().for_each(|side| _ = execution.request_keys(side, 16));
-    execution.network.nodes.iter_mut().for_each(|node| node.side = 0);
-    execution.network.run_for_ms(20_000);
-    assert_eq!(execution.request_keys(&[0, 3], 24).len(), 24, "{}", execution.description);
-}
-
-#[test]
-fn two_lists_that_meet_become_one_and_keep_their_keys() {
-    for final_mask in (1..1 << 6).step_by(3) {
-        [0, 200, 3000].into_iter().for_each(|ms| check_meeting_of_two_lists(final_mask.into(), ms, final_mask));
-    }
 }

@@ -1,4 +1,4 @@
-//! When a replica's log, or a tombstone's history files, may be discarded by age. See journal/deletions.md.
+//! When a replica's log, or a tombstone's history files, may be discarded by age. See journal/storage/deletions.md.
 
 use framelog_protocol::NodeId;
 use framelog_replica_manager::find_silent_member;
@@ -8,7 +8,7 @@ use crate::node::Node;
 use crate::room_table::{Slot, SlotIndex};
 
 /// How long an ended room keeps serving its players.
-const ENDED_ROOM_LIFETIME_US: u64 = 60_000_000;
+pub(in crate::node) const ENDED_ROOM_LIFETIME_US: u64 = 60_000_000;
 /// Delayed spectators and returning players keep an ended room for at most this long. It outlasts the longest delay.
 const MAX_ENDED_ROOM_LIFETIME_US: u64 = 3_720_000_000;
 /// The time that the other replicas get to report their clients, once an ended replica is restored or hears one again.

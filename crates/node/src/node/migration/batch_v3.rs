@@ -1,6 +1,6 @@
 //! The release that wrote batches of version 3 could keep an ended replica after its result had expired, and did not
 //! record that. Each of its runs archived the ended replicas that it found, so one that a later run has found, and that has
-//! no result, has expired. See `journal/upgrade-revives-rooms-of-just-removed-threads.md`.
+//! no result, has expired. See `journal/storage/upgrade-revives-rooms-of-just-removed-threads.md`.
 
 use framelog_protocol::RoomId;
 use framelog_room_store::count_version_3_boots;

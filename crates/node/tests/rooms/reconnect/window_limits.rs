@@ -3,6 +3,9 @@
 use framelog_client::{Feature, RoomSettings};
 use framelog_cluster::{ApiRequest, ApiResponse};
 use framelog_protocol::GatewayHeader;
+use framelog_testkit::Restart;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 
 use super::*;
 
@@ -50,7 +53,12 @@ fn backfilled_seat_has_the_whole_window_at_any_tick_rate() {
             world.run_for_ms(3000);
             world.call_api(ApiRequest::KickSeat { room_id, seat: 0, generation: None });
             world.run_for_ms(2000 + phase_ms);
-            let response = world.call_api(ApiRequest::CreateSeatToken { room_id, seat: 0, is_backfill: true });
+            let response = world.call_api(ApiRequest::CreateSeatToken {
+                room_id,
+                seat: 0,
+                is_backfill: true,
+                players: Vec::new(),
+            });
             let ApiResponse::SeatToken { token, .. } = response else { panic!("{response:?}") };
             world.run_for_ms(5000);
             if has_failover {
@@ -363,5 +371,40 @@ fn launch_after_100_others_has_the_whole_window() {
         world.players[index].set_rtt_ms(200);
         world.run_for_ms(3000);
         assert_eq!(world.players[index].session.get_state(), expected_state);
+    }
+}
+
+/// Returns whether all absent players are seated after 2.4 s of a 3 s window, in which the nodes stop and start at random.
+fn is_seated_after_random_restarts(seed: u64) -> bool {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let settings = SETTINGS.with_tick_hz(1).with_reconnect_window_ms(3000).with_frame_limit(10_000);
+    let mut world = World::with_players(settings, SessionConfig::default());
+    world.players.iter_mut().for_each(|player| player.set_rtt_ms(rng.random_range(1..100)));
+    world.run_for_ms(rng.random_range(4000..5000));
+    let absent_count = rng.random_range(1..=world.players.len());
+    for step in -10..24 {
+        if step == 0 {
+            world.players[..absent_count].iter_mut().for_each(|player| player.set_link_up(false));
+        }
+        match (rng.random_range(0..12), world.find_leading_node()) {
+            (0 | 1, Some(leader)) if step < 22 => world.is_running[leader] = false,
+            (index @ 2..5, _) if !world.is_running[index - 2] => world.start_nodes([index - 2], Restart::Process),
+            _ => {}
+        }
+        if step == 22 {
+            let stopped_indices = Vec::from_iter((0..3).filter(|index| !world.is_running[*index]));
+            world.start_nodes(stopped_indices, Restart::Process);
+        }
+        world.run_for_ms(100);
+    }
+    world.players.iter_mut().for_each(|player| player.set_link_up(true));
+    world.run_for_ms(2000);
+    world.players.iter().all(|player| player.session.get_state() != SEAT_EXPIRED)
+}
+
+#[test]
+fn failovers_and_pauses_do_not_shorten_the_window_of_a_slow_room() {
+    for seed in (0..20).chain([68, 92, 98, 108, 119, 137, 138, 147]) {
+        assert!(is_seated_after_random_restarts(seed), "seed {seed}");
     }
 }

@@ -1,7 +1,7 @@
 //! A voter that is restored from a memory snapshot, beside one that has heard nothing since the snapshot.
 
 use framelog_client::Checkpoint;
-use framelog_protocol::Witness;
+use framelog_protocol::PrefixReport;
 
 use super::*;
 
@@ -83,7 +83,7 @@ fn a_relaunched_app_stops_a_restored_voter_in_a_match_that_has_recovered() {
 fn a_forged_receipt_stops_no_leader() {
     let mut world = World::start_match();
     world.players[0].edit_upstream = Box::new(|message| {
-        message.witness = Some(Witness { nonce: 0, length: u32::MAX, hash: 1 });
+        message.prefix_report = Some(PrefixReport { nonce: 0, length: u32::MAX, hash: 1 });
         message.receipt_tag = Some(message.acknowledged_length);
     });
     world.measure_for_ms(2000);

@@ -124,7 +124,10 @@ fn a_player_who_denies_its_acknowledgements_discards_no_frame() {
         game.world.run_for_ms(2000);
         game.assert_reported_state_survives(restart, |game| {
             game.world.players[0].edit_upstream = Box::new(|message| {
-                message.witness.iter_mut().for_each(|report| (report.length, report.hash) = (0, INITIAL_CHAIN_HASH));
+                message
+                    .prefix_report
+                    .iter_mut()
+                    .for_each(|report| (report.length, report.hash) = (0, INITIAL_CHAIN_HASH));
                 (message.receipt_tag, message.acknowledged_length) = (None, 0);
             });
             game.set_links_up(true);

@@ -50,7 +50,7 @@ fn first_missing_entry_arrives_within_two_lossless_rounds() {
                 acknowledged_length: length,
                 gaps: (reached_count > 0).then_some(GapReport { echoed_sequence, reached_count, ranges: &ranges }),
                 loss_run_length: draw_below(u32::from(MAX_LOSS_RUN_LENGTH) + 1) as u8,
-                wants_duplicates: draw_below(2) == 0,
+                loss_level: [LossLevel::Severe, LossLevel::Ordinary, LossLevel::Rare][draw_below(3) as usize],
                 ..Upstream::default()
             };
             if draw_below(20) == 0 {
@@ -92,7 +92,7 @@ fn arbitrary_acknowledgements_select_a_bounded_number_of_visible_spans() {
                 acknowledged_length,
                 gaps: (draw_below(4) > 0).then_some(report),
                 loss_run_length: draw_below(u32::from(MAX_LOSS_RUN_LENGTH) + 1) as u8,
-                wants_duplicates: draw_below(2) == 0,
+                loss_level: [LossLevel::Severe, LossLevel::Ordinary, LossLevel::Rare][draw_below(3) as usize],
                 ..Upstream::default()
             };
             window.handle_acknowledgement(now_us, &upstream, Cadence::new(&SETTINGS, upstream.wait_tolerance_2ms));

@@ -24,10 +24,13 @@ fn complete_handshake(sessions: &mut Sessions, now_s: u64, session_id: SessionId
     sessions.record_hello(now_s * SECOND_US, &create_hello(session_id, age_ms, WELCOME_NONCE), None);
 }
 
-fn judge_claim(sessions: &mut Sessions, now_s: u64, session_id: SessionId) -> (ClaimVerdict, bool) {
+fn validate_claim(sessions: &mut Sessions, now_s: u64, session_id: SessionId) -> (ClaimVerdict, bool) {
     let (committed, sender) = (start_match(), Sender { session_id, ..create_sender(0) });
     let history = committed.get_history().unwrap();
-    (sessions.judge_claim(now_s * SECOND_US, history, sender, Some(false)), sessions.precedes_holder(history, sender))
+    (
+        sessions.validate_claim(now_s * SECOND_US, history, sender, Some(false)),
+        sessions.precedes_holder(history, sender),
+    )
 }
 
 #[test]
@@ -37,10 +40,10 @@ fn session_that_starts_while_the_local_clock_is_stopped_is_not_older() {
     for (now_s, session_id, age_ms) in [(5, HOLDER_ID, 0), (6, newer_id, 3000), (6, older_id, 6000)] {
         complete_handshake(&mut sessions, now_s, session_id, age_ms);
     }
-    let judge_both = |sessions: &mut Sessions| [newer_id, older_id].map(|id| judge_claim(sessions, 6, id));
-    assert_eq!(judge_both(&mut sessions), [(QUERY, false); 2]);
+    let evaluate_both = |sessions: &mut Sessions| [newer_id, older_id].map(|id| validate_claim(sessions, 6, id));
+    assert_eq!(evaluate_both(&mut sessions), [(QUERY, false); 2]);
     complete_handshake(&mut sessions, 6, HOLDER_ID, 5000);
-    assert_eq!(judge_both(&mut sessions), [(ClaimVerdict::Accept, false), (ClaimVerdict::Withhold, true)]);
+    assert_eq!(evaluate_both(&mut sessions), [(ClaimVerdict::Accept, false), (ClaimVerdict::Withhold, true)]);
 }
 
 #[test]
@@ -52,6 +55,6 @@ fn hello_that_waited_in_the_socket_does_not_date_the_holder_after_its_successor(
     // A replay of the dead holder's hello answers no challenge.
     open_connection(&mut sessions, 11, HOLDER_ID, 0);
     let challenge = (QUERY, false);
-    let verdicts = [11, 12, 13].map(|now_s| judge_claim(&mut sessions, now_s, newer_id));
+    let verdicts = [11, 12, 13].map(|now_s| validate_claim(&mut sessions, now_s, newer_id));
     assert_eq!(verdicts, [challenge, challenge, (ClaimVerdict::Accept, false)]);
 }

@@ -40,16 +40,20 @@ impl ChecksumComparer {
 
     /// Returns the seats whose reports of `frame` a successor needs: all if they differ without a decision, and otherwise
     /// `gone_seats` while a claimed seat has yet to report.
+    #[inline]
     fn find_open_seats(&self, frame: u32, [claimed_seats, gone_seats]: [SeatSet; 2], history: &History) -> SeatSet {
         let reporters = self.reporters[(frame % FRAME_CAPACITY) as usize];
-        let vote = Vote { history, differing_seats: self.differing_seats };
-        let is_undecided =
-            || vote.find_minority(&self.partition_reports(frame, history).0, MissingReports::Expected).is_none();
         match claimed_seats.is_subset(reporters) {
             true => SeatSet::EMPTY,
-            false if self.desync_frame.is_some() && is_undecided() => reporters,
+            false if self.desync_frame.is_some() && self.is_undecided(frame, history) => reporters,
             false => SeatSet(reporters.0 & gone_seats.0),
         }
+    }
+
+    #[cold]
+    fn is_undecided(&self, frame: u32, history: &History) -> bool {
+        let vote = Vote { history, differing_seats: self.differing_seats };
+        vote.find_minority(&self.partition_reports(frame).0, MissingReports::Expected).is_none()
     }
 }
 
@@ -68,16 +72,18 @@ impl Sequencer {
         let (claimed_seats, open_frames) = (get_claimed_seats(history), comparer.get_open_frames(history));
         let start_frame = start_frame.max(open_frames.start) / BLOCK_FRAME_COUNT * BLOCK_FRAME_COUNT;
         for first_frame in (start_frame..open_frames.end).step_by(BLOCK_FRAME_COUNT as usize) {
-            let frames = (first_frame..first_frame + BLOCK_FRAME_COUNT).filter(|frame| open_frames.contains(frame));
+            let frames = first_frame.max(open_frames.start)..(first_frame + BLOCK_FRAME_COUNT).min(open_frames.end);
             let open_seats: ArrayVec<_, { BLOCK_FRAME_COUNT as usize }> = frames
                 .map(|frame| (frame, comparer.find_open_seats(frame, [claimed_seats, gone_seats], history)))
                 .collect();
-            for (group_index, &seats) in history.get_creation().seat_groups.iter().enumerate() {
+            let all_open_seats = SeatSet(open_seats.iter().fold(0, |bits, (_, seats)| bits | seats.0));
+            let groups = history.get_creation().seat_groups.iter().enumerate();
+            for (group_index, &seats) in groups.filter(|(_, seats)| seats.is_subset(all_open_seats)) {
                 let reports =
                     open_seats.iter().filter(|(_, open_seats)| seats.is_subset(*open_seats)).map(|&(frame, _)| {
                         (
                             frame,
-                            comparer.checksums[(frame % FRAME_CAPACITY) as usize * comparer.group_count + group_index],
+                            comparer.checksums[(frame % FRAME_CAPACITY) as usize * comparer.groups.len() + group_index],
                         )
                     });
                 let block = ChecksumBlock::new(first_frame, reports);

@@ -118,13 +118,13 @@ impl<'a> CauseFinder<'a> {
     pub fn find_freeze_cause(&self, client_index: usize, run: Interval) -> Delay {
         let time = run.widen(self.window_us, 0);
         let roommates = self.room.clients.iter().zip(self.reference).enumerate();
-        let roommate_delays =
+        let other_player_delays =
             roommates.filter(|(index, _)| *index != client_index).map(|(_, (roommate, reference))| {
                 let uplink_us = get_longest_overlap_us(&reference.link_delays[Direction::Uplink as usize], time);
                 let duration_us = uplink_us.max(self.measure_wait_after_departure_us(roommate, time));
                 Delay { duration_us, cause: FreezeCause::OtherPlayer }
             });
-        let delay = self.select_longest_delay(client_index, time, roommate_delays);
+        let delay = self.select_longest_delay(client_index, time, other_player_delays);
         let mut blocked_runs = self.room.clients[client_index].blocked_ticks.iter_runs(self.room.get_period_us());
         if delay.cause == FreezeCause::LoadGenerator || blocked_runs.any(|blocked_run| blocked_run.overlaps(run)) {
             delay

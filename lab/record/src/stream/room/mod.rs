@@ -76,7 +76,7 @@ pub(crate) struct RoomChecker {
 }
 
 impl RoomChecker {
-    pub fn new(now_us: u64, info: RoomInfo) -> Self {
+    pub fn new(now_us: u64, info: RoomInfo, is_light: bool) -> Self {
         let summary = RoomSummary {
             info,
             lifetime: Interval::new(now_us, now_us),
@@ -97,7 +97,7 @@ impl RoomChecker {
             clients: Vec::with_capacity(summary.info.seat_count),
             seat_sessions: vec![Vec::new(); summary.info.seat_count],
             seat_holders: vec![None; summary.info.seat_count],
-            history: History::new(&summary.info),
+            history: History::new(&summary.info, is_light),
             sources: SourceTracker::default(),
             recent_receipts: [Receipt { frame: u32::MAX, received_us: 0, sent_us: None }; RECENT_FRAME_COUNT],
             recent_change_masks: [0; RECENT_FRAME_COUNT],
@@ -392,11 +392,17 @@ impl RoomChecker {
         client.player.time_new_frame(now_us, frame + 1 == self.summary.info.frame_limit, ends_catch_up);
         let Some(seat) = client.role.get_seat() else { return };
         // A frame that is too old to look up counts as changed.
-        let has_roommate_change = self.summary.frame_count - frame > RECENT_FRAME_COUNT as u32
+        let has_other_player_change = self.summary.frame_count - frame > RECENT_FRAME_COUNT as u32
             || self.recent_change_masks[frame as usize % RECENT_FRAME_COUNT] & !(1 << seat) != 0;
         let (sent_input, is_missed) = (client.sent_inputs.remove_through(frame), inputs.get_missed_mask() >> seat & 1);
-        let latency_us =
-            client.player.handle_new_frame(now_us, frame, sent_input, is_missed == 1, has_roommate_change, is_recent);
+        let latency_us = client.player.handle_new_frame(
+            now_us,
+            frame,
+            sent_input,
+            is_missed == 1,
+            has_other_player_change,
+            is_recent,
+        );
         if let Some(latency_us) = latency_us.filter(|_| context.measured_time.contains(now_us)) {
             context.profiles[client.profile_index].1.latency_us.record(latency_us);
         }

@@ -19,8 +19,20 @@ impl RoomChecker {
                 prefetch(&self.clients[index]);
                 self.history.prefetch();
             }
-            _ => self.clients[index].sent_inputs.prefetch(),
+            _ => {
+                let client = &self.clients[index];
+                client.sent_inputs.prefetch();
+                client.player.summary.latencies.prefetch();
+                client.player.summary.change_latencies.prefetch();
+            }
         }
+    }
+
+    #[inline]
+    pub fn prefetch_all(&self, depth: usize) {
+        let client_count = if depth == 0 { 1 } else { self.clients.len().min(self.seat_holders.len()) };
+        (0..client_count).for_each(|index| self.prefetch(index, depth));
+        self.prefetch_for_frame(depth);
     }
 
     /// Prefetches what a received frame needs in addition. If it is new, that is every seat's inputs.
@@ -31,6 +43,8 @@ impl RoomChecker {
                 prefetch(&self.seat_holders);
                 prefetch(&self.waiting_since_us);
                 prefetch(&self.min_stall_us);
+                prefetch(&self.commands);
+                prefetch(&self.kicks);
             }
             1 => {
                 let index = self.summary.frame_count as usize;

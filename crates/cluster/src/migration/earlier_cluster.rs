@@ -1,0 +1,76 @@
+//! What the `members` file of a release without the registry adds to the import.
+//!
+//! Version 1 has only the members. Version 4 has no dual-stack address. Version 5 has only voters, and no generations.
+//! Versions 2, 3 and 6 were never released.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::{Path, PathBuf};
+
+use framelog_file_queue::{Cost, FileQueue, Priority};
+use framelog_fs::{FileSystem, ignore_not_found};
+use framelog_protocol::{Member, NodeId, RoomId, ServerId, Zone};
+
+use crate::state_file::{decode_state_file, read_state_file};
+
+const MEMBER_FILE_NAME: &str = "members";
+/// It has a subset of the members, so it adds nothing.
+const VOTER_FILE_NAME: &str = "voters";
+/// The variant index of a member that has left after a complete drain.
+const HANDED_OVER: u32 = 2;
+
+/// The members with their generations and standings; the cluster id and the hashes of seed lists; the stalled rooms;
+/// the unconfirmed nodes; and the chosen room of each key that has several.
+type Version7 = (
+    Vec<(Member, u32, u32)>,
+    (Option<u64>, Vec<u64>),
+    Vec<(RoomId, u128)>,
+    Vec<(NodeId, u32, u32)>,
+    Vec<(RoomId, u128)>,
+);
+
+pub(crate) struct EarlierCluster {
+    directory: PathBuf,
+    /// Those that have not left.
+    pub members: Vec<Member>,
+    pub servers: Vec<(ServerId, Zone)>,
+    pub winning_room_ids: BTreeSet<RoomId>,
+}
+
+impl EarlierCluster {
+    /// Returns `None` unless `directory` has that file. It stays until the import, which may take several boots.
+    pub fn open(file_system: &dyn FileSystem, directory: &Path) -> io::Result<Option<Self>> {
+        let bytes = read_state_file(file_system, &directory.join(MEMBER_FILE_NAME))?;
+        Ok(bytes.and_then(|bytes| Self::decode(directory, &bytes)))
+    }
+
+    fn decode(directory: &Path, bytes: &[u8]) -> Option<Self> {
+        let (members, winning_rooms): (Vec<Member>, _) = match decode_state_file(bytes)? {
+            (1 | 4 | 5, fields) => (postcard::from_bytes(fields).ok()?, Vec::new()),
+            (7, fields) => {
+                let (members, .., winning_rooms): Version7 = postcard::from_bytes(fields).ok()?;
+                let members = members.into_iter().filter(|(.., standing)| *standing != HANDED_OVER);
+                (members.map(|(member, ..)| member).collect(), winning_rooms)
+            }
+            _ => return None,
+        };
+        let servers = BTreeMap::from_iter(members.iter().map(|member| (member.id.node_id.server_id, member.zone)));
+        Some(Self {
+            directory: directory.to_owned(),
+            members,
+            servers: servers.into_iter().collect(),
+            winning_room_ids: winning_rooms.into_iter().map(|(room_id, _)| room_id).collect(),
+        })
+    }
+
+    /// A later sweep must not await these servers.
+    pub fn delete_files(self, file_queue: &mut FileQueue) {
+        file_queue.submit(Priority::Flush, Cost { byte_count: 0, sync_count: 1 }, move |file_system| {
+            for path in [MEMBER_FILE_NAME, VOTER_FILE_NAME].map(|name| self.directory.join(name)) {
+                if let Err(error) = ignore_not_found(file_system.remove_file(&path)) {
+                    tracing::warn!(path = %path.display(), %error, "cannot delete a file of an earlier release");
+                }
+            }
+        });
+    }
+}

@@ -1,0 +1,72 @@
+//! Uploads each thread's records to the bucket, and lets them expire once it has them. See
+//! journal/results/object-store.md.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Result;
+use framelog_fs::FileSystem;
+use futures_util::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use crate::bucket::Bucket;
+use crate::metrics::DiskMetrics;
+use crate::thread_handle::ThreadHandle;
+
+/// The rooms of one thread that are uploaded at the same time.
+const BATCH_SIZE: usize = 32;
+const PASS_INTERVAL: Duration = Duration::from_secs(1);
+const WARNING_INTERVAL: Duration = Duration::from_secs(30);
+
+pub(crate) async fn export_records(
+    bucket: Option<&Bucket>,
+    threads: &[ThreadHandle],
+    file_system: Arc<dyn FileSystem>,
+    metrics: &DiskMetrics,
+) -> Infallible {
+    let Some(bucket) = bucket else { return std::future::pending().await };
+    let mut next_warning = Instant::now();
+    loop {
+        let mut last_error = None;
+        for thread in threads {
+            last_error = export_thread(bucket, thread, &file_system).await.err().or(last_error);
+        }
+        metrics.export_failures.set(if last_error.is_some() { metrics.export_failures.get() + 1 } else { 0 });
+        if let Some(error) = last_error.filter(|_| Instant::now() >= next_warning) {
+            tracing::warn!("cannot export to --archive-url, so results and replays stay on the disk: {error:#}");
+            next_warning = Instant::now() + WARNING_INTERVAL;
+        }
+        sleep(PASS_INTERVAL).await;
+    }
+}
+
+/// Makes one pass over the unexported records, oldest first, and returns its last error. It ends early if the store is down.
+async fn export_thread(bucket: &Bucket, thread: &ThreadHandle, file_system: &Arc<dyn FileSystem>) -> Result<()> {
+    let (mut cursor, mut outcome) = (None, Ok(()));
+    while let Some(batch) = thread.call_node(move |node| node.get_cluster().list_exports(cursor, BATCH_SIZE)).await {
+        let exports = batch.rooms.into_iter().map(|(room, replay)| async {
+            let room_id = room.room_id;
+            bucket.export_room(room, replay, file_system.clone()).await.map(|()| room_id)
+        });
+        let (mut room_ids, mut store_error_count) = (Vec::new(), 0);
+        for result in join_all(exports).await {
+            match result {
+                Ok(room_id) => room_ids.push(room_id),
+                Err(error) => {
+                    store_error_count += usize::from(error.is::<object_store::Error>());
+                    outcome = Err(error);
+                }
+            }
+        }
+        let is_store_down = room_ids.is_empty() && store_error_count > 0;
+        thread
+            .call_node(|node| room_ids.into_iter().for_each(|room_id| node.get_cluster().mark_exported(room_id)))
+            .await;
+        cursor = batch.next_cursor;
+        if cursor.is_none() || is_store_down {
+            break;
+        }
+    }
+    outcome
+}

@@ -1,3 +1,0 @@
-# The room API reported discarded frames
-
-This is a second report of [one bug](record-api-view-discarded-by-recovery.md), with the same fix and test. Its script passes, with and without `--control`.

@@ -1,0 +1,90 @@
+//! With several times the load that the servers carry, matches go on, and latency is normal soon afterwards.
+
+use framelog_scenario::Scenario;
+use framelog_simulator::{RunOptions, RunOutcome, ServerFigures, run_scenario};
+
+use crate::{assert_metric_at_most, get_metric};
+
+const ROOM_COUNT: usize = 240;
+/// The share of a core that a server needs for those rooms. It uses more only for optional syncs, while it has idle time.
+const MAX_CPU_DEMAND: f64 = 0.164;
+
+fn parse_scenario(text: &str) -> Scenario {
+    let mut scenario = Scenario::parse(text).unwrap();
+    scenario.size.single_machine.rooms = ROOM_COUNT;
+    scenario
+}
+
+fn simulate(scenario: &Scenario) -> RunOutcome {
+    run_scenario(scenario, &RunOptions::default(), |_, _| {}).unwrap()
+}
+
+/// Returns what a server uses without the scenario's fault.
+fn measure_demand(scenario: &Scenario) -> ServerFigures {
+    let outcome = simulate(&Scenario { faults: Vec::new(), duration_s: 2.0, ..scenario.clone() });
+    assert_eq!(outcome.coverage.get_count("room.grouped_frames"), 0);
+    outcome.servers.0.into_iter().next().unwrap()
+}
+
+#[track_caller]
+fn assert_matches_go_on(scenario: &Scenario, max_freeze_share: f64) {
+    let outcome = simulate(scenario);
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    assert_eq!(get_metric(&outcome, "completed_matches"), ROOM_COUNT as f64);
+    let tick_count = (ROOM_COUNT * 4 * 60) as f64 * scenario.duration_s;
+    assert_metric_at_most(&outcome, "failover_freeze_count", max_freeze_share * tick_count);
+    assert_metric_at_most(&outcome, "latency_recovery_max_ms", 5000.0);
+    assert!(outcome.report.passed, "{}", outcome.report);
+}
+
+#[test]
+#[ignore = "simulates 240 rooms for a minute"]
+fn matches_go_on_with_two_and_four_times_the_load_that_the_cpus_carry() {
+    let mut scenario = parse_scenario(include_str!("../../../../scenarios/overloaded-cpus.toml"));
+    let cpu_share = measure_demand(&scenario).model_cpu_share.min(MAX_CPU_DEMAND);
+    for (factor, max_freeze_share) in [(2.0, 0.05), (4.0, 0.15)] {
+        let kind = format!("kind = 'cpu_throttle'\nquota_ms = {}\nperiod_ms = 1", cpu_share / factor);
+        scenario.faults[0].kind = toml::from_str(&kind).unwrap();
+        assert_matches_go_on(&scenario, max_freeze_share);
+    }
+}
+
+#[test]
+#[ignore = "simulates 150 rooms for 20 s"]
+fn groups_and_waits_stay_below_the_stall_limit_in_a_reconnect_storm() {
+    let outcome = simulate(&Scenario::parse(include_str!("../../../../scenarios/saturated-storm.toml")).unwrap());
+    assert!(outcome.coverage.get_count("room.grouped_frames") > 0, "no server is saturated");
+    assert!(outcome.report.passed && outcome.report.violation_count == 0, "{}", outcome.report);
+}
+
+/// Returns the scenario in which the rooms need `factor` times the packets that the links carry.
+fn limit_packets(factor: f64) -> Scenario {
+    let mut scenario = parse_scenario(include_str!("../../../../scenarios/overloaded-links.toml"));
+    // The inbound direction is the busier one, with a datagram for each input.
+    let packets_per_s = (ROOM_COUNT / 3 * 4 * 60) as f64 + measure_demand(&scenario).peer_datagrams_per_s / 2.0;
+    let kind = format!("kind = 'limit_link'\nlink.packets_per_s = {}", (packets_per_s / factor).round());
+    scenario.faults[0].kind = toml::from_str(&kind).unwrap();
+    scenario
+}
+
+#[test]
+#[ignore = "simulates 240 rooms for 30 s"]
+fn matches_go_on_with_twice_the_packets_that_the_links_carry() {
+    assert_matches_go_on(&limit_packets(2.0), 0.05);
+}
+
+#[test]
+#[ignore = "simulates 240 rooms for 30 s"]
+#[should_panic(expected = "failover_freeze_count exceeds")]
+fn known_issue_matches_go_on_with_four_times_the_packets_that_the_links_carry() {
+    assert_matches_go_on(&limit_packets(4.0), 0.25);
+}
+
+#[test]
+#[ignore = "simulates 240 rooms for 25 s"]
+#[should_panic(expected = "failover_freeze_count exceeds")]
+fn known_issue_matches_go_on_with_four_times_the_bytes_that_the_links_carry() {
+    let mut scenario = parse_scenario(include_str!("../../../../scenarios/overloaded-links.toml"));
+    scenario.faults[0].kind = toml::from_str("kind = 'limit_link'\nlink.mbit_s = 2.7").unwrap();
+    assert_matches_go_on(&scenario, 0.25);
+}
