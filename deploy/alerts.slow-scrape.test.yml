@@ -19,6 +19,18 @@ tests:
           - { labels: '{alertname="FramelogArchiveErrors"}', value: 1 }
           - { labels: '{alertname="FramelogFalseSuspicions"}', value: 1 }
       - { expr: 'ALERTS{alertname!="FramelogServerDown"}', eval_time: 20m, exp_samples: [] }
+  # Counters of old events, with one failed scrape and then 20. Server b restarts meanwhile, and loses another room.
+  - interval: 1m
+    input_series:
+      - { series: 'up{job="framelog", instance="a"}', values: 1x150 }
+      - { series: 'framelog_lost_rooms_total{instance="a"}', values: 3x59 stale 3x29 stale _x18 3x40 }
+      - { series: 'framelog_archive_errors_total{instance="a"}', values: 3x59 stale 3x29 stale _x18 3x40 }
+      - { series: 'framelog_false_suspicions_total{instance="a"}', values: 30x59 stale 30x29 stale _x18 30x40 }
+      - { series: 'framelog_lost_rooms_total{instance="b"}', values: 3x89 stale _x19 1x40 }
+    promql_expr_test:
+      - expr: count by (alertname, instance) (count_over_time(ALERTS[2h]))
+        eval_time: 150m
+        exp_samples: [{ labels: '{alertname="FramelogRoomsLost", instance="b"}', value: 1 }]
   # Every fourth scrape fails.
   - interval: 15s
     input_series:

@@ -1,6 +1,7 @@
 # Prometheus alert rules for servers scraped as job "framelog". docs/operate/runbook.md says what to do for each.
 # They work with scrape and evaluation intervals of up to a minute: each range holds two samples even if a scrape fails.
 # `increase` misses what a counter had at its first scrape, so the rules on rare events also match a new series.
+# `last_over_time` keeps a series from looking new after failed scrapes.
 groups:
   - name: framelog
     rules:
@@ -36,7 +37,8 @@ groups:
       - alert: FramelogRoomsLost
         expr: >-
           increase(framelog_lost_rooms_total[15m]) > 0
-          or (framelog_lost_rooms_total > 0 unless framelog_lost_rooms_total offset 15m)
+          or (framelog_lost_rooms_total > 0
+            unless framelog_lost_rooms_total == last_over_time(framelog_lost_rooms_total[1d] offset 15m))
         labels: { severity: critical }
         annotations: { summary: "{{ $labels.instance }} has found a match that is lost with its disks." }
       - alert: FramelogRoomsUnreachable
@@ -119,7 +121,7 @@ groups:
       - alert: FramelogFalseSuspicions
         expr: >-
           increase(framelog_false_suspicions_total[15m]) > 20
-          or (framelog_false_suspicions_total > 20 unless framelog_false_suspicions_total offset 15m)
+          or (framelog_false_suspicions_total > 20 unless last_over_time(framelog_false_suspicions_total[1d] offset 15m))
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} keeps suspecting peers that are alive." }
       - alert: FramelogIncompatiblePeer
@@ -130,6 +132,7 @@ groups:
       - alert: FramelogArchiveErrors
         expr: >-
           increase(framelog_archive_errors_total[10m]) > 0
-          or (framelog_archive_errors_total > 0 unless framelog_archive_errors_total offset 10m)
+          or (framelog_archive_errors_total > 0
+            unless framelog_archive_errors_total == last_over_time(framelog_archive_errors_total[1d] offset 10m))
         labels: { severity: warning }
         annotations: { summary: "{{ $labels.instance }} cannot read or write replay files." }
