@@ -27,6 +27,7 @@ pub fn get_certificate_expiry_unix_s() -> i64 {
 /// A certificate chain and its private key, for the gateway or the HTTP API.
 pub struct LoadedCertificate {
     pub tls_config: Arc<ServerConfig>,
+    /// When the first of the certificates in the chain expires.
     pub expiry_unix_s: i64,
 }
 
@@ -45,22 +46,26 @@ impl LoadedCertificate {
             read_chain().with_context(|| format!("cannot read certificates from {}", certificate_path.display()))?;
         let key =
             read_key().with_context(|| format!("cannot read a private key from {}", private_key_path.display()))?;
-        let (_, certificate) = x509_parser::parse_x509_certificate(&chain[0])
-            .with_context(|| format!("cannot parse the first certificate in {}", certificate_path.display()))?;
-        let validity = certificate.validity().clone();
+        let validities = chain
+            .iter()
+            .map(|bytes| Ok(x509_parser::parse_x509_certificate(bytes)?.1.validity().clone()))
+            .collect::<Result<Vec<_>>>()
+            .with_context(|| format!("cannot parse a certificate in {}", certificate_path.display()))?;
         let tls_config = build_tls_config(chain, key).with_context(|| {
             format!("cannot use {} with {}", certificate_path.display(), private_key_path.display())
         })?;
         // A refusal would take the server from its native players too, and could not help a running one.
-        if !validity.is_valid() {
+        for (chain_index, validity) in validities.iter().enumerate().filter(|(_, validity)| !validity.is_valid()) {
             tracing::error!(
+                chain_index,
                 path = %certificate_path.display(),
                 not_before = %validity.not_before,
                 not_after = %validity.not_after,
                 "nobody can connect with TLS, because the certificate has expired or is not valid yet"
             );
         }
-        Ok(Self { tls_config: Arc::new(tls_config), expiry_unix_s: validity.not_after.timestamp() })
+        let expiry_unix_s = validities.iter().map(|validity| validity.not_after.timestamp()).fold(i64::MAX, i64::min);
+        Ok(Self { tls_config: Arc::new(tls_config), expiry_unix_s })
     }
 }
 

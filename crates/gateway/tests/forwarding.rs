@@ -176,6 +176,30 @@ async fn connection_without_a_reply_gives_up_its_permit() {
     open_web_socket(gateway.get_local_address(), ADVERTISED_PORT).await.unwrap();
 }
 
+#[test]
+fn a_chain_expires_with_its_earliest_certificate() {
+    let directory = tempfile::tempdir().unwrap();
+    let [certificate_path, private_key_path] = ["certificate.pem", "key.pem"].map(|name| directory.path().join(name));
+    let now = wtransport::tls::self_signed::time::OffsetDateTime::now_utc();
+    let create_identity = |day_count| {
+        Identity::self_signed_builder()
+            .subject_alt_names(["localhost"])
+            .not_before(now)
+            .validity_days(day_count)
+            .build()
+    };
+    for day_counts in [[90, 1], [1, 90]] {
+        let identities = day_counts.map(|day_count| create_identity(day_count).unwrap());
+        let chain = identities.each_ref().map(|identity| identity.certificate_chain().as_slice()[0].to_pem());
+        std::fs::write(&certificate_path, chain.concat()).unwrap();
+        std::fs::write(&private_key_path, identities[0].private_key().to_secret_pem()).unwrap();
+        let files =
+            CertificateFiles { certificate_path: certificate_path.clone(), private_key_path: private_key_path.clone() };
+        let expiry_unix_s = framelog_gateway::LoadedCertificate::read(&files).unwrap().expiry_unix_s;
+        assert_eq!(expiry_unix_s, now.unix_timestamp() + 86_400, "{day_counts:?}");
+    }
+}
+
 #[tokio::test]
 async fn certificate_files_enable_tls_for_web_socket() {
     let directory = tempfile::tempdir().unwrap();
