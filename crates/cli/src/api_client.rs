@@ -43,7 +43,7 @@ impl ApiOptions {
         json_body: Option<String>,
         timeout: Duration,
     ) -> anyhow::Result<(T, String)> {
-        let api_keys = read_secrets("api-key", [(self.api_key, self.api_key_file)])?;
+        let api_keys = read_secrets("api-key", (self.api_key, self.api_key_file))?;
         let authorization = format!("Bearer {}", api_keys[0].get_text());
         let scheme = if self.url.contains("://") { "" } else { "http://" };
         let url = format!("{scheme}{}{path}", self.url.trim_end_matches('/'));

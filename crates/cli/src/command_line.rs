@@ -5,20 +5,42 @@ use std::ffi::OsString;
 use clap::error::{ContextKind, ContextValue, ErrorKind};
 use clap::parser::ValueSource;
 use clap::{CommandFactory, FromArgMatches};
-use framelog_server::trim_option_value;
+use framelog_server::{print_error_line, trim_option_value};
 
 /// The pairs of options that give one setting, as a value or as a file.
 const SECRET_OPTIONS: [[&str; 2]; 2] = [["api_key", "api_key_file"], ["cluster_secret", "cluster_secret_file"]];
 
-/// Exits on an error. A flag for a secret overrides the environment variables of both of its forms.
-/// Call it before any thread is started.
+/// Exits on an error. A flag for a secret overrides the environment variables of both of its forms, except as
+/// [`check_overridden_variables`] says. Call it before any thread is started.
 pub fn parse_arguments<T: CommandFactory + FromArgMatches>() -> T {
     trim_variables();
     let (command, arguments) = (T::command(), Vec::from_iter(std::env::args_os().map(trim_argument)));
     let matches =
         command.clone().try_get_matches_from(&arguments).unwrap_or_else(|error| redact_stray_value(error).exit());
+    if let Some(serve_matches) = matches.subcommand_matches("serve") {
+        check_overridden_variables(serve_matches).unwrap_or_else(|error| error.exit());
+    }
     let command = remove_overridden_variables(command, &matches);
     T::from_arg_matches(&command.get_matches_from(arguments)).unwrap_or_else(|error| error.exit())
+}
+
+/// A rotation in an overridden variable would leave the retired secret valid, so a server refuses one for the cluster
+/// secret. It only warns of one for the API key, which an operator's shell sets for the other commands.
+fn check_overridden_variables(serve_matches: &clap::ArgMatches) -> Result<(), clap::Error> {
+    for ids in SECRET_OPTIONS {
+        let flag_id = ids.into_iter().find(|id| serve_matches.value_source(id) == Some(ValueSource::CommandLine));
+        let mut variables = ids.into_iter().map(|id| format!("FRAMELOG_{}", id.to_uppercase()));
+        let Some((flag_id, variable)) = flag_id.zip(variables.find(|name| std::env::var_os(name).is_some())) else {
+            continue;
+        };
+        let flag = format!("--{}", flag_id.replace('_', "-"));
+        if flag_id.starts_with("cluster_secret") {
+            let message = format!("{flag} and {variable} exclude each other; keep only one\n");
+            return Err(clap::Error::raw(ErrorKind::ArgumentConflict, message));
+        }
+        print_error_line(&format!("warning: {flag} overrides {variable}, so a change of that variable has no effect"));
+    }
+    Ok(())
 }
 
 /// Removes the environment variables of each secret that `matches` has as a flag, in `command` and its subcommands.

@@ -35,9 +35,33 @@ fn flag_overrides_the_variable_of_the_other_form() {
         (&format!("--api-key={KEY}"), ("FRAMELOG_API_KEY_FILE", "missing")),
     ] {
         let error = get_serve_error(&[argument], &[variable], KEY);
-        assert!(error.contains(ZONE_ERROR), "{error}");
+        assert!(error.contains(ZONE_ERROR) && error.contains(&format!("overrides {}", variable.0)), "{error}");
     }
     assert!(get_serve_error(&["--api-key-file=file", "--api-key", KEY], &[], KEY).contains("exclude each other"));
+}
+
+#[test]
+fn a_secret_in_the_configuration_file_beside_another_source_stops_the_start() {
+    let key_flag = format!("--api-key={KEY}");
+    for (arguments, variables, key) in [
+        (&[key_flag.as_str()][..], &[][..], "cluster_secret"),
+        (&[&key_flag], &[], "cluster_secret_file"),
+        (&[&key_flag], &[], "api_key"),
+        (&["--api-key-file=other"], &[], "api_key"),
+        (&[], &[("FRAMELOG_API_KEY", KEY)], "api_key_file"),
+        (&[&key_flag, "--named-keys-file=other"], &[], "named_keys_file"),
+    ] {
+        let error = get_serve_error(&[arguments, &["--config=file"]].concat(), variables, &format!("{key} = '{KEY}0'"));
+        assert!(error.contains("also in --config") && !error.contains(KEY), "{key}: {error}");
+    }
+}
+
+#[test]
+fn a_cluster_secret_in_a_variable_beside_its_flag_stops_the_start() {
+    for variable in ["FRAMELOG_CLUSTER_SECRET", "FRAMELOG_CLUSTER_SECRET_FILE"] {
+        let error = get_serve_error(&["--api-key-file=file"], &[(variable, "fedcba9876543210")], KEY);
+        assert!(error.contains(&format!("--cluster-secret and {variable} exclude each other")), "{error}");
+    }
 }
 
 #[test]

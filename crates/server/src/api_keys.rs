@@ -126,7 +126,7 @@ pub(crate) fn read_named_keys(path: &Path) -> Result<Vec<ApiKey>> {
             Ok(Namespace { name: namespace.into(), max_live_room_count: entry.max_live_rooms })
         };
         let namespace = namespace.map(find_namespace).transpose()?;
-        let secrets = read_secrets("api-key", [(Some(secret), None)])
+        let secrets = read_secrets("api-key", (Some(secret), None))
             .with_context(|| format!("keys.{name}.secret in --named-keys-file must follow the rules of --api-key"))?;
         let create_key =
             |secret| ApiKey { name: name.clone(), secret, namespace: namespace.clone(), scopes: scopes.clone() };

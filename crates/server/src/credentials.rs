@@ -27,16 +27,19 @@ pub struct Credentials {
 impl Credentials {
     fn read(options: ServeOptions) -> Result<Self> {
         let file: ServeOptions = options.config.as_deref().map(read_options_file).transpose()?.unwrap_or_default();
-        let secrets = read_secrets(
+        let cluster_source = select_source(
             "cluster-secret",
-            [(options.cluster_secret, options.cluster_secret_file), (file.cluster_secret, file.cluster_secret_file)],
+            (options.cluster_secret, options.cluster_secret_file),
+            (file.cluster_secret, file.cluster_secret_file),
         )?;
-        let named_keys =
-            options.named_keys_file.or(file.named_keys_file).as_deref().map(read_named_keys).transpose()?;
-        let sources = [(options.api_key, options.api_key_file), (file.api_key, file.api_key_file)];
+        let api_source =
+            select_source("api-key", (options.api_key, options.api_key_file), (file.api_key, file.api_key_file))?;
+        let named_keys_path = select_source("named-keys-file", options.named_keys_file, file.named_keys_file)?;
+        let secrets = read_secrets("cluster-secret", cluster_source)?;
+        let named_keys = named_keys_path.as_deref().map(read_named_keys).transpose()?;
         let mut api_keys = Vec::new();
-        if named_keys.is_none() || sources.iter().any(|source| *source != (None, None)) {
-            let secrets = read_secrets("api-key", sources)?.into_iter().enumerate();
+        if named_keys.is_none() || api_source != (None, None) {
+            let secrets = read_secrets("api-key", api_source)?.into_iter().enumerate();
             api_keys.extend(secrets.map(|(index, secret)| ApiKey::create_unnamed(index, secret)));
         }
         for key in named_keys.into_iter().flatten() {
@@ -63,6 +66,19 @@ impl Credentials {
         let key_ring = KeyRing::new(cluster_secrets.iter().chain(unstretched).map(Secret::get_text))?;
         Ok(Self { cluster_secrets, key_ring, api_keys, api_certificate })
     }
+}
+
+/// Returns whichever of `option` and `config_value` is set. Neither overrides the other, because a rotation in the
+/// overridden one would leave the retired secret valid.
+fn select_source<T: Default + PartialEq>(flag: &str, option: T, config_value: T) -> Result<T> {
+    if option == T::default() {
+        return Ok(config_value);
+    }
+    ensure!(
+        config_value == T::default(),
+        "{flag} is set by a flag or a variable, and also in --config; keep only one, so that a rotation takes effect"
+    );
+    Ok(option)
 }
 
 /// The current credentials, and the options that they come from.

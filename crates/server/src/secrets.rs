@@ -21,10 +21,9 @@ const MIN_RANDOM_TEXT_BYTES: usize = 32;
 const MAX_TEXT_SCORE_BITS: f32 = 4.0;
 /// Few titles end in valid padding, so this can refuse fewer random values.
 const MAX_PADDED_TEXT_SCORE_BITS: f32 = 15.0;
-/// The cost of one guess: the smallest memory among OWASP's equivalent settings, because hundreds of servers may start
-/// on one machine. A change of these or of the salt invalidates tokens.
-const STRETCH_MEMORY_KIB: u32 = 7 << 10;
-const STRETCH_PASS_COUNT: u32 = 5;
+/// The cost of one guess. A change of these or of the salt invalidates tokens.
+const STRETCH_MEMORY_KIB: u32 = 19 << 10;
+const STRETCH_PASS_COUNT: u32 = 2;
 /// Servers need the key before they can agree on anything, so the salt is constant.
 const STRETCH_SALT: &[u8] = b"framelog 1 passphrase";
 
@@ -70,13 +69,9 @@ impl fmt::Debug for Secret {
     }
 }
 
-/// Returns the secrets of the first of `sources` that gives a text or a file.
-pub fn read_secrets(
-    flag: &str,
-    sources: impl IntoIterator<Item = (Option<Secret>, Option<PathBuf>)>,
-) -> Result<Vec<Secret>> {
+/// Returns the secrets in the text or the file of `source`.
+pub fn read_secrets(flag: &str, source: (Option<Secret>, Option<PathBuf>)) -> Result<Vec<Secret>> {
     let variable = format!("FRAMELOG_{}", flag.to_uppercase().replace('-', "_"));
-    let source = sources.into_iter().find(|source| *source != (None, None)).unwrap_or_default();
     let (text, source_name) = match source {
         (Some(_), Some(_)) => bail!("--{flag} (or {variable}) and --{flag}-file exclude each other"),
         (Some(secret), None) => (secret.0, format!("--{flag} (or {variable})")),
@@ -175,7 +170,7 @@ mod tests {
     const KEY: &str = "5f2b8c1d9e7a40368b1c2d3e4f5a6b7c";
 
     fn read_source(source: (Option<Secret>, Option<PathBuf>)) -> Result<Vec<String>, String> {
-        let secrets = read_secrets("api-key", [source]).map_err(|error| format!("{error:#}"))?;
+        let secrets = read_secrets("api-key", source).map_err(|error| format!("{error:#}"))?;
         Ok(secrets.into_iter().map(|secret| secret.0).collect())
     }
 
@@ -272,6 +267,6 @@ mod tests {
     fn only_passphrases_are_stretched_and_their_keys_never_change() {
         let stretch_text = |text: &str| Secret(text.into()).stretch_passphrase().0;
         assert_eq!(stretch_text(KEY), KEY);
-        assert_eq!(stretch_text("correct-horse-battery-staple"), "ZKtbz4hDi9fYJfFCWo9czPNX0d6l7SWPM7fIn5myghQ=");
+        assert_eq!(stretch_text("correct-horse-battery-staple"), "OOpATKG6HWiCaiGLbsDc07SeNu+uVdRRsh5pZy7fySY=");
     }
 }

@@ -358,6 +358,7 @@ impl LocalCluster {
         let servers = if self.is_founded { &self.servers } else { &self.servers[..options.server_count] };
         let seeds = servers.iter().take(SEED_COUNT - 1).chain(servers.iter().skip(SEED_COUNT - 1).last());
         let seeds: Vec<String> = seeds.map(|server| server.ports.get_peer_address().to_string()).collect();
+        let has_secret_flag = options.server_arguments.iter().any(|argument| argument.starts_with("--cluster-secret"));
         let mut command = Command::new(&options.program);
         // The operator's own configuration must not connect these servers to another cluster or object store.
         let is_configuration = |name: &[u8]| name.starts_with(b"FRAMELOG_") || name.starts_with(b"AWS_");
@@ -380,7 +381,7 @@ impl LocalCluster {
             .args(&options.server_arguments)
             .envs(options.server_variables.iter().cloned())
             .env("FRAMELOG_MARKER_DIRECTORY", self.get_marker_directory(index))
-            .env("FRAMELOG_CLUSTER_SECRET", &self.cluster_secret)
+            .envs((!has_secret_flag).then_some(("FRAMELOG_CLUSTER_SECRET", &self.cluster_secret)))
             .env("FRAMELOG_API_KEY", &self.api_key);
         command
     }

@@ -71,7 +71,7 @@ fn a_server_releases_the_memory_that_stretches_its_passphrase() {
         value.trim().parse::<u64>().unwrap()
     };
     let [generated_kib, passphrase_kib] = [&"5e".repeat(16), "a-development-passphrase"].map(measure_anonymous_kib);
-    // Argon2id allocates 7 MiB.
+    // Argon2id allocates 19 MiB.
     assert!(
         passphrase_kib < generated_kib + (3 << 10),
         "passphrase_kib={passphrase_kib}, generated_kib={generated_kib}"

@@ -84,6 +84,9 @@ impl Server {
         );
         let mut command = self.host.build_command(PROGRAM, &flags);
         command.env("RUST_LOG", "error");
+        if flags.contains("--cluster-secret") {
+            command.env_remove("FRAMELOG_CLUSTER_SECRET");
+        }
         self.process = Some(ChildProcess::spawn(command, &[]).unwrap());
     }
 
