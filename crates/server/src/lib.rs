@@ -43,4 +43,5 @@ pub use io_factory::{DirectIo, IoFactory, SocketRole};
 pub use logging::print_error_line;
 pub use option_text::trim_option_value;
 pub use secrets::{Secret, read_secrets};
+pub use signals::ServerSignals;
 pub use supervisor::{run, serve};

@@ -32,7 +32,7 @@ use crate::quarantine::start_quarantine_checks;
 use crate::registry_thread::create_registry_channel;
 use crate::scheduling::disable_huge_pages;
 use crate::seeds::resolve_seeds_periodically;
-use crate::signals::listen_for_signals;
+use crate::signals::{ServerSignals, listen_for_signals};
 use crate::sockets::{ThreadSockets, bind_sockets};
 use crate::startup::ServerContext;
 use crate::thread_handle::{Command, ThreadHandle};
@@ -62,11 +62,11 @@ impl Spawner {
 
 /// Runs a server until SIGTERM, SIGINT or SIGQUIT has drained it, or until a socket or a disk fails. Only a second
 /// Ctrl-C ends the drain early. The server logs to standard error, at the level in `RUST_LOG`.
-pub fn run(config: ServerConfig, io_factory: Arc<dyn IoFactory>) -> Result<()> {
+pub fn run(config: ServerConfig, io_factory: Arc<dyn IoFactory>, signals: ServerSignals) -> Result<()> {
     initialize_logging(config.log_format);
     disable_huge_pages();
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
-    let mut stop_requests = listen_for_signals(config.credentials.clone())?;
+    let mut stop_requests = listen_for_signals(signals, config.credentials.clone())?;
     let result = runtime.block_on(serve(config, io_factory, async || _ = stop_requests.recv().await));
     // A name lookup in progress must not delay the exit.
     runtime.shutdown_background();

@@ -45,6 +45,33 @@ fn signals_of_processes_start_one_drain_and_never_end_it() {
 }
 
 #[test]
+fn a_sigterm_during_the_reading_of_the_options_drains_a_server_that_inherited_a_blocked_signal() {
+    let hosts = Hosts::new();
+    let _servers = SEED_HOSTS.map(|host| hosts.start_server(host, host, &SEED_HOSTS));
+    hosts.wait_for_cluster(&SEED_HOSTS);
+    for mask_arguments in [&[][..], &["--block-signal=TERM"]] {
+        // Opening a FIFO for writing returns only once the server reads its options.
+        let key_path = hosts.directory.path().join(format!("key-{}", mask_arguments.len()));
+        assert!(Command::new("mkfifo").arg(&key_path).status().unwrap().success());
+        let server_command = hosts.build_command(4, 4, &SEED_HOSTS);
+        let mut command = Command::new("env");
+        command.args(mask_arguments).arg(server_command.get_program()).args(server_command.get_args());
+        command.envs(server_command.get_envs().filter_map(|(name, value)| Some((name, value?))));
+        command
+            .arg("--api-key-file")
+            .arg(&key_path)
+            .stderr(File::create(hosts.directory.path().join("4.log")).unwrap());
+        let mut server = ChildProcess::spawn(command, &[]).unwrap();
+        let mut key_file = File::options().write(true).open(&key_path).unwrap();
+        server.send_signal(Signal::TERM);
+        key_file.write_all(b"0123456789abcdef").unwrap();
+        drop(key_file);
+        wait_until("the server exits", || server.poll_exit().is_some());
+        assert_eq!(server.poll_exit().unwrap().code(), Some(0), "{mask_arguments:?}: {}", hosts.read_log(4));
+    }
+}
+
+#[test]
 fn the_second_ctrl_c_ends_a_drain_and_a_forwarded_one_does_not() {
     let controller = openpt(OpenptFlags::RDWR | OpenptFlags::NOCTTY | OpenptFlags::CLOEXEC).unwrap();
     grantpt(&controller).and_then(|()| unlockpt(&controller)).unwrap();

@@ -166,5 +166,5 @@ pub fn run_test_server(options: ServeOptions) -> anyhow::Result<()> {
         clock_offset_us: (infrastructure.server_clock_offset_ms.sample(&mut stream).abs() * 1e3) as u64,
         state,
     };
-    framelog_server::run(config, Arc::new(io))
+    framelog_server::run(config, Arc::new(io), framelog_server::ServerSignals::register()?)
 }

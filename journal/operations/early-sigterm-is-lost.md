@@ -1,0 +1,10 @@
+# A SIGTERM during the start was lost
+
+**Found** by a tester, with a server as process 1 of a container: Linux discards a signal for which that process has no handler. Any other server died of it, without a drain.
+The handlers were installed after the options had been read, which includes stretching a passphrase and looking up names. A mask that was inherited from the parent hid the signal for good.
+
+**Fix.** `serve` registers its handlers first, and clears its mask. They queue a signal until the server runs, and it then drains. A signal between the exec and the parsing of the arguments remains the kernel's to handle.
+
+**Cost.** SIGTERM no longer ends a start that hangs on a file or a name lookup. SIGKILL does.
+
+**Test.** `a_sigterm_during_the_reading_of_the_options_drains_a_server_that_inherited_a_blocked_signal` holds the server at a FIFO, so it needs no timing. It failed before the fix.
