@@ -1,4 +1,4 @@
-//! Data that the releases 0.1.0 (commit 2fad00d), 402d2b3, c8de75d and 96f8036 stored must open whole.
+//! Data that the releases 0.1.0 (commit 2fad00d), 402d2b3, c8de75d, 96f8036 and 54a09d53 stored must open whole.
 //! Never regenerate these fixtures.
 //!
 //! `fixtures/*/data` holds the data directories of three servers that got SIGKILL together. They had three rooms of
@@ -9,6 +9,9 @@
 //! 96f8036 has four servers. Server 2 got SIGKILL 1 s before servers 0 and 1, and server 3 got it 0.7 s before them, so
 //! `paused` and the lobby `waiting`, both on servers 1, 2 and 3, had no majority. `features` has a command, a kick and a
 //! backfill. `feed.page.json` was read between the ends of `archived` and `ended`.
+//!
+//! 54a09d53 has the same, and the room `lost`, two of whose disks were emptied before the other rooms were created.
+//! `markers` is a copy of the servers' marker directory.
 
 mod common;
 
@@ -63,10 +66,13 @@ const RELEASE_0_1_0: Release = Release { name: "0.1.0", subnet: [101, 0], server
 const RELEASE_402D2B3: Release = Release { name: "402d2b3", subnet: [102, 0], server_count: 3 };
 const RELEASE_C8DE75D: Release = Release { name: "c8de75d", subnet: [103, 0], server_count: 3 };
 const RELEASE_96F8036: Release = Release { name: "96f8036", subnet: [104, 0], server_count: 4 };
+const RELEASE_54A09D53: Release = Release { name: "54a09d53", subnet: [105, 0], server_count: 4 };
+/// The releases that have the rooms of `ROOM_NAMES_OF_96F8036`.
+const FOUR_SERVER_RELEASES: [Release; 2] = [RELEASE_96F8036, RELEASE_54A09D53];
 const ROOM_NAMES_OF_96F8036: [&str; 7] = ["archived", "ended", "features", "large", "paused", "running", "waiting"];
 
 fn list_releases() -> impl Iterator<Item = Release> {
-    let releases = [RELEASE_0_1_0, RELEASE_402D2B3, RELEASE_C8DE75D, RELEASE_96F8036];
+    let releases = [RELEASE_0_1_0, RELEASE_402D2B3, RELEASE_C8DE75D, RELEASE_96F8036, RELEASE_54A09D53];
     releases.into_iter().inspect(|release| println!("release {}", release.name))
 }
 
@@ -105,6 +111,14 @@ impl StoredCluster {
         missing_paths.iter().for_each(|path| fs::remove_file(directory.path().join(path)).unwrap());
         let mut options = build_options_in_subnet(release.subnet, release.server_count, directory.path());
         let host_memory = move_to_new_host(&mut options);
+        if release.name == RELEASE_54A09D53.name {
+            let copy_status = Command::new("cp")
+                .arg("-R")
+                .arg(release.get_fixture_path("markers/."))
+                .arg(host_memory.path())
+                .status();
+            assert!(copy_status.unwrap().success());
+        }
         let servers = Vec::from_iter(options.iter().map(TestServer::start));
         servers.iter().for_each(|server| server.wait_for_success("/healthz"));
         Self { servers, _directory: directory, _host_memory: host_memory, _address_lock: address_lock }
@@ -170,7 +184,7 @@ fn an_old_room_that_is_archived_from_its_log_has_no_silent_seats() {
 fn idempotency_keys_still_name_their_rooms() {
     for release in list_releases() {
         let cluster = StoredCluster::start(&release);
-        let requests: Vec<(&str, Value)> = if release.name == RELEASE_96F8036.name {
+        let requests: Vec<(&str, Value)> = if release.server_count == 4 {
             ROOM_NAMES_OF_96F8036.map(|name| (name, release.read_json_fixture(&format!("{name}.request.json")))).into()
         } else {
             let build_body =
@@ -184,6 +198,24 @@ fn idempotency_keys_still_name_their_rooms() {
     }
 }
 
+#[test]
+fn a_lost_room_keeps_its_verdict_and_its_partial_replay() {
+    let release = RELEASE_54A09D53;
+    let (cluster, path) = (StoredCluster::start(&release), release.read_room_path("lost"));
+    for server in &cluster.servers {
+        for (suffix, expected_status) in [("", 410), ("/result", 410), ("/partial-replay", 200)] {
+            let mut response = None;
+            wait_until("the room answers", || {
+                response.insert(server.call("GET", &format!("{path}{suffix}"), "")).status != 503
+            });
+            let response = response.unwrap();
+            assert_eq!(response.status, expected_status, "{suffix}: {}", response.json);
+            assert!(expected_status != 200 || response.bytes == release.read_fixture("lost.partial-replay"));
+        }
+    }
+    cluster.wait_until_ready();
+}
+
 fn list_room_ids(page: &Value) -> Vec<Value> {
     page["rooms"].as_array().unwrap().iter().map(|room| room["room_id"].clone()).collect()
 }
@@ -191,7 +223,10 @@ fn list_room_ids(page: &Value) -> Vec<Value> {
 /// `has_gap` is not asserted, because it depends on the wall-clock time since the fixture was written.
 #[test]
 fn a_feed_cursor_returns_the_results_that_followed_it() {
-    let release = RELEASE_96F8036;
+    FOUR_SERVER_RELEASES.into_iter().for_each(check_feed_cursor);
+}
+
+fn check_feed_cursor(release: Release) {
     let cluster = StoredCluster::start(&release);
     let mut page = release.read_json_fixture("feed.page.json");
     let mut room_ids = Vec::new();
@@ -206,7 +241,10 @@ fn a_feed_cursor_returns_the_results_that_followed_it() {
 
 #[test]
 fn a_list_cursor_returns_all_other_rooms() {
-    let release = RELEASE_96F8036;
+    FOUR_SERVER_RELEASES.into_iter().for_each(check_list_cursor);
+}
+
+fn check_list_cursor(release: Release) {
     let cluster = StoredCluster::start(&release);
     let mut page = release.read_json_fixture("list.page.json");
     let mut room_ids = list_room_ids(&page);
@@ -214,7 +252,9 @@ fn a_list_cursor_returns_all_other_rooms() {
         page = cluster.call_until_available("GET", &format!("/v1/rooms?cursor={cursor}"), None, "");
         room_ids.extend(list_room_ids(&page));
     }
-    let mut expected_ids = ROOM_NAMES_OF_96F8036.map(|name| release.read_room_id(name));
+    let mut expected_ids = Vec::from(ROOM_NAMES_OF_96F8036.map(|name| release.read_room_id(name)));
+    // The stored page has it.
+    expected_ids.extend((release.name == RELEASE_54A09D53.name).then(|| release.read_room_id("lost")));
     expected_ids.sort_by_key(Value::to_string);
     assert_eq!(room_ids, expected_ids);
 }
@@ -262,15 +302,20 @@ fn slow_a_running_match_continues_with_its_tokens_and_a_checkpoint() {
 #[test]
 #[ignore = "takes 25 s"]
 fn slow_a_paused_match_continues_with_its_tokens_and_a_checkpoint() {
-    let cluster = StoredCluster::start(&RELEASE_96F8036);
-    continue_match(&RELEASE_96F8036, "paused");
-    cluster.wait_until_ready();
+    for release in FOUR_SERVER_RELEASES {
+        let cluster = StoredCluster::start(&release);
+        continue_match(&release, "paused");
+        cluster.wait_until_ready();
+    }
 }
 
 #[test]
 #[ignore = "takes 25 s"]
 fn slow_commands_backfills_lobbies_and_delayed_spectators_keep_their_state() {
-    let release = RELEASE_96F8036;
+    FOUR_SERVER_RELEASES.into_iter().for_each(check_match_features);
+}
+
+fn check_match_features(release: Release) {
     let cluster = StoredCluster::start(&release);
     let path = release.read_room_path("features");
     let (room, stored_room) =
@@ -293,7 +338,7 @@ fn slow_commands_backfills_lobbies_and_delayed_spectators_keep_their_state() {
 #[test]
 #[ignore = "takes 25 s"]
 fn slow_history_files_keep_their_frames() {
-    for release in [RELEASE_C8DE75D, RELEASE_96F8036] {
+    for release in [RELEASE_C8DE75D, RELEASE_96F8036, RELEASE_54A09D53] {
         let cluster = StoredCluster::start(&release);
         let expand_frame = |frame: Vec<u8>| frame.into_iter().flat_map(|byte| [byte; 128]).collect();
         let expected_frames: Vec<Vec<u8>> = release.read_frames("large").into_iter().map(expand_frame).collect();

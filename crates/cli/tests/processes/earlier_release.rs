@@ -1,4 +1,4 @@
-//! Games and servers of release 96f8036, built from the git history, with the servers of this build.
+//! Games and servers of the releases 96f8036 and 54a09d53, built from the git history, with the servers of this build.
 
 use std::io::Read;
 use std::os::unix::fs::symlink;
@@ -13,19 +13,19 @@ use serde_json::{Value, json};
 use crate::registry_commands::run_command;
 use crate::support::{PROGRAM, call_api, wait_until};
 
-const RELEASE: &str = "96f8036a";
+const RELEASES: [&str; 2] = ["96f8036a", "54a09d53"];
 
-fn build_release(program: &str) -> PathBuf {
-    let output = Command::new("../../lab/build-release").args([RELEASE, program]).output().unwrap();
+fn build_release(release: &str, program: &str) -> PathBuf {
+    let output = Command::new("../../lab/build-release").args([release, program]).output().unwrap();
     assert!(
         output.status.success(),
-        "cannot build {program} of {RELEASE}: {}",
+        "cannot build {program} of {release}: {}",
         String::from_utf8_lossy(&output.stderr)
     );
     String::from_utf8(output.stdout).unwrap().trim_end().into()
 }
 
-/// A room in which three games of the release play, and a fourth watches with a delay.
+/// A room in which three games play, and a fourth watches with a delay.
 struct ReleaseMatch {
     room_id: String,
     games: Vec<ChildProcess>,
@@ -33,21 +33,23 @@ struct ReleaseMatch {
 
 impl ReleaseMatch {
     fn start(cluster: &LocalCluster, idempotency_key: &str) -> Self {
-        Self::start_with(cluster, || Self::create_room(cluster, idempotency_key))
+        Self::start_with(cluster, RELEASES, || Self::create_room(cluster, idempotency_key))
     }
 
-    fn start_with(cluster: &LocalCluster, create_room: impl FnOnce() -> Value) -> Self {
-        let game_path = build_release("minimal_game");
+    /// The games alternate between `releases`.
+    fn start_with(cluster: &LocalCluster, releases: [&str; 2], create_room: impl FnOnce() -> Value) -> Self {
+        let game_paths = releases.map(|release| build_release(release, "minimal_game"));
         let room = create_room();
         let room_id = room["room_id"].as_str().unwrap().to_owned();
         let spectator_token = cluster.get_api_client(0).create_spectator_token(room_id.parse().unwrap(), 1000).unwrap();
         let tokens = room["tokens"].as_array().unwrap().iter().map(|token| token.as_str().unwrap());
-        let start_game = |token: &str| {
-            let mut command = Command::new(&game_path);
+        let start_game = |(token, game_path): (&str, &PathBuf)| {
+            let mut command = Command::new(game_path);
             command.arg(token).stdout(Stdio::piped());
             ChildProcess::spawn(command, &[]).unwrap()
         };
-        Self { games: tokens.chain([spectator_token.as_str()]).map(start_game).collect(), room_id }
+        let games = tokens.chain([spectator_token.as_str()]).zip(game_paths.iter().cycle()).map(start_game).collect();
+        Self { games, room_id }
     }
 
     fn create_room(cluster: &LocalCluster, idempotency_key: &str) -> Value {
@@ -104,14 +106,19 @@ fn start_servers(cluster: &mut LocalCluster, indices: impl IntoIterator<Item = u
 #[test]
 #[ignore = "builds a game from the git history"]
 fn a_game_of_the_release_plays_through_a_failover_and_both_kinds_of_recovery() {
+    RELEASES.into_iter().for_each(play_through_faults);
+}
+
+fn play_through_faults(release: &str) {
     // With gateways, the tokens have a field that the earlier game must skip.
     let mut cluster =
         LocalCluster::start(ClusterOptions { has_gateways: true, ..ClusterOptions::new(PROGRAM, 3) }).unwrap();
     // So has entry 0, with players.
     let request = json!({"seat_count": 3, "tick_hz": 60, "input_bytes": 4, "players": ["ann", "bob", "cy"]});
     let request = serde_json::from_value(request).unwrap();
-    let release_match =
-        ReleaseMatch::start_with(&cluster, || json!(cluster.get_api_client(0).create_room(&request, None).unwrap()));
+    let release_match = ReleaseMatch::start_with(&cluster, [release; 2], || {
+        json!(cluster.get_api_client(0).create_room(&request, None).unwrap())
+    });
     release_match.play_for_one_second(&cluster);
 
     let leader_index = cluster.find_leader(&release_match.room_id).unwrap();
@@ -159,9 +166,13 @@ fn a_game_of_the_release_plays_through_the_backends_pause_to_a_verdict() {
 #[test]
 #[ignore = "builds a server from the git history"]
 fn deep_a_cluster_of_the_release_is_upgraded_while_its_matches_run() {
+    RELEASES.into_iter().for_each(upgrade_with_matches);
+}
+
+fn upgrade_with_matches(release: &str) {
     let directory = tempfile::tempdir().unwrap();
     let program_path = directory.path().join("framelog");
-    symlink(build_release("framelog"), &program_path).unwrap();
+    symlink(build_release(release, "framelog"), &program_path).unwrap();
     let mut cluster =
         LocalCluster::start(ClusterOptions { thread_count: 2, ..ClusterOptions::new(&program_path, 4) }).unwrap();
     let ended_match = ReleaseMatch::start(&cluster, "ended");
@@ -192,10 +203,10 @@ fn deep_a_cluster_of_the_release_is_upgraded_while_its_matches_run() {
 }
 
 /// Server `lost_id` is gone at the upgrade. If it is a seed, the founding waits for it, and otherwise the import.
-fn upgrade_without_server(server_count: usize, lost_id: usize) {
+fn upgrade_without_server(release: &str, server_count: usize, lost_id: usize) {
     let directory = tempfile::tempdir().unwrap();
     let program_path = directory.path().join("framelog");
-    symlink(build_release("framelog"), &program_path).unwrap();
+    symlink(build_release(release, "framelog"), &program_path).unwrap();
     let mut cluster = LocalCluster::start(ClusterOptions::new(&program_path, server_count)).unwrap();
     let keys = Vec::from_iter((0..20).map(|index| index.to_string()));
     let room_ids = Vec::from_iter(keys.iter().map(|key| ReleaseMatch::create_room(&cluster, key)["room_id"].take()));
@@ -231,6 +242,8 @@ fn upgrade_without_server(server_count: usize, lost_id: usize) {
 #[test]
 #[ignore = "builds a server from the git history"]
 fn deep_an_upgrade_without_one_server_takes_one_command() {
-    upgrade_without_server(4, 2);
-    upgrade_without_server(5, 4);
+    for release in RELEASES {
+        upgrade_without_server(release, 4, 2);
+        upgrade_without_server(release, 5, 4);
+    }
 }
