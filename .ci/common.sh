@@ -7,6 +7,10 @@ build_workspace() {
   cargo build --quiet --locked --workspace --all-targets
 }
 
+build_earlier_games() {
+  run_at_idle_priority lab/build-release 96f8036a minimal_game && run_at_idle_priority lab/build-release 54a09d53 minimal_game
+}
+
 # Runs a command under SCHED_IDLE, so that it yields the CPU to every test on real time.
 run_at_idle_priority() {
   chrt --idle 0 "$@"

@@ -35,17 +35,17 @@ fn slow_servers_during(cluster: &LocalCluster, server_indices: &[usize], action:
 }
 
 /// A server counts as slow only beside peers with at most half of its lateness, so those need idle CPUs.
+///
+/// A stop that the host prolongs causes a failover, after which the room rightly returns until its server is found to be
+/// slow. So the simulator's `each_room_leaves_a_slow_server_once_and_stays_if_all_are_slow` counts the moves.
 #[test]
 #[ignore = "takes 30 s"]
 fn timed_a_room_leaves_a_slow_server_once_and_stays_if_all_are_slow() {
     let cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
     let room = cluster.get_api_client(0).create_room(&build_request(None, Some(2)), None).unwrap();
     let mut live_match = LiveMatch::join(&room.tokens);
-    let count_transfers = || -> u64 {
-        let metrics: String = (0..3).map(|index| cluster.get_api_client(index).fetch_metrics().unwrap()).collect();
-        let lines = metrics.lines().filter(|line| line.starts_with("framelog_leadership_transfers_total"));
-        lines.map(|line| line.rsplit(' ').next().unwrap().parse::<u64>().unwrap()).sum()
-    };
+    let has_reported_slowness =
+        |index| std::fs::read_to_string(cluster.get_log_path(index)).unwrap().contains("slower than its peers");
     let count_returns = || {
         let path = format!("/v1/rooms/{}/timeline", room.room_id);
         let timeline: serde_json::Value = cluster.get_api_client(0).fetch_json(&path).unwrap();
@@ -53,21 +53,19 @@ fn timed_a_room_leaves_a_slow_server_once_and_stays_if_all_are_slow() {
         timeline["events"].as_array().unwrap().iter().filter(is_return).count()
     };
     slow_servers_during(&cluster, &[0, 1, 2], || live_match.play_for(Duration::from_secs(8)));
-    assert_eq!(count_transfers(), 0);
-    let earlier_return_count = count_returns();
+    assert_eq!([0, 1, 2].map(has_reported_slowness), [false; 3]);
 
     slow_servers_during(&cluster, &[2], || {
         let start = Instant::now();
-        live_match.play_until("the room has left the slow server", || {
-            cluster.find_leader(&room.room_id).is_some_and(|index| index != 2)
+        live_match.play_until("the room has left the server that is found to be slow", || {
+            has_reported_slowness(2) && cluster.find_leader(&room.room_id).is_some_and(|index| index != 2)
         });
         println!("the room moved after {:?}", start.elapsed());
+        let earlier_return_count = count_returns();
         live_match.play_for(Duration::from_secs(6));
+        assert_ne!(cluster.find_leader(&room.room_id), Some(2));
+        assert_eq!(count_returns(), earlier_return_count);
     });
-    assert!(std::fs::read_to_string(cluster.get_log_path(2)).unwrap().contains("slower than its peers"));
-    assert_ne!(cluster.find_leader(&room.room_id), Some(2));
-    // An election moves the room without a transfer.
-    assert!(count_transfers() <= 1);
-    assert_eq!(count_returns(), earlier_return_count);
+    assert_eq!([0, 1].map(has_reported_slowness), [false; 2]);
     live_match.play_until("the leadership has returned", || cluster.find_leader(&room.room_id) == Some(2));
 }

@@ -54,3 +54,37 @@ fn leadership_does_not_keep_returning_to_a_preferred_server_that_the_players_can
     assert!(outcome.coverage.get_count("room.takeovers") > 0, "{:?}", outcome.coverage);
     assert_eq!(outcome.coverage.get_count("node.leadership_transfers"), 0);
 }
+
+/// Stops the servers of `target` for `first_stop_ms` in every 290, and from the third second on for `later_stop_ms`.
+fn simulate_repeated_stops(target: &str, [first_stop_ms, later_stop_ms]: [u32; 2]) -> RunOutcome {
+    let faults = [(0.2, first_stop_ms, 7), (2.23, later_stop_ms, 61)].map(|(at_s, stop_ms, repeat_count)| {
+        format!(
+            "{{ at_s = {at_s}, target = '{target}', expect = 'degraded', kind = 'pause', duration_s = {}, \
+             repeat_count = {repeat_count}, repeat_interval_s = 0.29 }}",
+            f64::from(stop_ms) / 1e3
+        )
+    });
+    let mut scenario = create_scenario(3, 20, &faults.join(", "));
+    scenario.size.single_machine.spare_servers = 0;
+    scenario.rooms.leader_preference_probability = 1.0;
+    simulate_scenario(&scenario)
+}
+
+/// Stops of 40 ms cause a failover. Those of 27 ms cause none after shorter ones, so the server must hand its rooms over.
+#[test]
+fn each_room_leaves_a_slow_server_once_and_stays_if_all_are_slow() {
+    for (stops_ms, is_handover_expected) in [([40, 40], false), ([18, 27], true)] {
+        let count_moves = |outcome: &RunOutcome| {
+            ["room.takeovers", "node.leadership_transfers"].map(|name| outcome.coverage.get_count(name) as usize)
+        };
+        let outcome = simulate_repeated_stops("all", stops_ms);
+        assert_eq!(count_moves(&outcome), [0, 0], "{stops_ms:?}");
+        let room_count = list_led_room_counts(&outcome)[0];
+        assert!(room_count > 0);
+
+        let outcome = simulate_repeated_stops("zone:0", stops_ms);
+        assert_eq!(list_led_room_counts(&outcome)[0], 0, "{stops_ms:?}");
+        let expected_transfer_count = if is_handover_expected { room_count } else { 0 };
+        assert_eq!(count_moves(&outcome), [room_count, expected_transfer_count], "{stops_ms:?}");
+    }
+}
