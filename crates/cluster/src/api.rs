@@ -234,6 +234,11 @@ pub enum UnavailableReason {
     PausedRoom { missing_servers: ServerList },
     #[error(transparent)]
     Registry(RequestError),
+    #[error(
+        "too few servers can take a room: those that `framelog status` lists as not accepting are low on disk space, have \
+         a hung disk, or cannot be reached by players"
+    )]
+    UnusableServers,
 }
 
 impl From<RequestError> for UnavailableReason {

@@ -220,7 +220,8 @@ impl Cluster {
         self.state.is_overloaded
     }
 
-    /// While `is_overloaded`, the node takes no new rooms, whatever its configured capacity, unless it has colocated players.
+    /// While `is_overloaded`, the node takes no new rooms, whatever its configured capacity, unless it is nearly idle or has
+    /// colocated players.
     pub fn set_overloaded(&mut self, is_overloaded: bool) {
         self.state.is_overloaded = is_overloaded;
     }

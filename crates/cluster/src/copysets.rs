@@ -62,6 +62,7 @@ pub(crate) enum CopysetMessage {
         load: NodeLoad,
         copysets: Vec<(u64, bool)>,
         is_address_unproven: bool,
+        lacks_cpu_time: bool,
         /// The sender reports every `SLOW_REPORT_INTERVAL_US`.
         is_slow: bool,
     },
@@ -104,6 +105,8 @@ pub(crate) struct Peer {
     pub member: Member,
     /// The last report, plus an estimate for the replicas that the local node has placed since.
     pub load: NodeLoad,
+    /// The part of that estimate which stands for suggestions.
+    pub suggested_cost: u32,
     reported_us: u64,
 }
 
@@ -214,8 +217,8 @@ impl Copysets {
                     context.send_message(sender, Message::Copyset(reply));
                 }
             }
-            CopysetMessage::Report { load: sender_load, copysets, is_address_unproven, is_slow } => {
-                let sender_load = NodeLoad { is_address_unproven, ..sender_load };
+            CopysetMessage::Report { load: sender_load, copysets, is_address_unproven, lacks_cpu_time, is_slow } => {
+                let sender_load = NodeLoad { is_address_unproven, lacks_cpu_time, ..sender_load };
                 self.admission.record_capacity(sender.id, sender_load.room_capacity);
                 let (now_us, mut recipients) = (context.now_us, Vec::new());
                 // The timeouts count from this time, so that they outlast two lost reports at either interval.
@@ -227,7 +230,8 @@ impl Copysets {
                         let was_connected = copyset.is_connected(now_us);
                         (copyset.confirmed_us[index], copyset.is_peer_connected[index]) =
                             (Some(reported_us), *is_connected);
-                        self.peers.insert(sender.id, Peer { member: *sender, load: sender_load, reported_us });
+                        let peer = Peer { member: *sender, load: sender_load, suggested_cost: 0, reported_us };
+                        self.peers.insert(sender.id, peer);
                         if !was_connected && copyset.is_connected(now_us) {
                             recipients.extend(copyset.peers);
                         }
@@ -279,8 +283,8 @@ impl Copysets {
         for peer in peers {
             let shared = self.copysets.iter().filter(|copyset| copyset.peers.iter().any(|other| other.id == peer.id));
             let copysets = shared.map(|copyset| (copyset.id, copyset.is_connected(context.now_us))).collect();
-            let (is_address_unproven, is_slow) = (load.is_address_unproven, self.is_reporting_slowly);
-            let report = CopysetMessage::Report { load, copysets, is_address_unproven, is_slow };
+            let (NodeLoad { is_address_unproven, lacks_cpu_time, .. }, is_slow) = (load, self.is_reporting_slowly);
+            let report = CopysetMessage::Report { load, copysets, is_address_unproven, lacks_cpu_time, is_slow };
             context.send_message(peer, Message::Copyset(report));
         }
     }

@@ -19,6 +19,12 @@ const MAX_ENDED_REPLICAS_PER_ROOM: u32 = 200;
 const SPECTATOR_BUDGET_DIVISOR: u32 = 10;
 /// The default frame limit is four hours, and reserving disk space for that would idle most servers.
 const DISK_HORIZON_S: u32 = 300;
+/// A node with less load than this many standard rooms, and fewer datagrams, uses under a fifth of a core. If its loop
+/// is late or busy, the cause is not its load. See journal/placement/stalls-are-not-capacity.md.
+const MAX_IDLE_ROOM_COUNT: u32 = 32;
+const MAX_IDLE_DATAGRAMS_PER_S: f32 = 40_000.0;
+/// A stalling loop that spends more of its time in turns has used up its CPU quota, or has no time to spare for stalls.
+const MAX_STALLING_UTILIZATION: f64 = 0.5;
 /// The leader's share of a room's work. The two followers split the rest.
 pub(crate) const LEADER_WEIGHT: f32 = 0.8;
 pub(crate) const FOLLOWER_WEIGHT: f32 = (1.0 - LEADER_WEIGHT) / 2.0;
@@ -77,6 +83,8 @@ pub struct MeasuredLoad {
     spectator_cost: u32,
     /// The cost of the led rooms that have had a frame and have not ended.
     started_cost: u32,
+    /// The same for the rooms that the node follows.
+    started_followed_cost: u32,
     disk_growth_bytes: u64,
 }
 
@@ -84,6 +92,13 @@ impl MeasuredLoad {
     /// Returns what the live rooms add to their histories within five minutes if every input changes.
     pub fn get_disk_growth_bytes(&self) -> u64 {
         self.disk_growth_bytes
+    }
+
+    /// Returns whether this load and `datagrams_per_s` are too small to overload an event loop.
+    pub fn is_nearly_idle(&self, datagrams_per_s: f32) -> bool {
+        let room_cost = self.started_cost as f32 * LEADER_WEIGHT + self.started_followed_cost as f32 * FOLLOWER_WEIGHT;
+        room_cost + (self.spectator_cost as f32) < (MAX_IDLE_ROOM_COUNT * STANDARD_ROOM_COST) as f32
+            && datagrams_per_s < MAX_IDLE_DATAGRAMS_PER_S
     }
 
     /// A spectator gets a player's frames and sends no inputs, so it costs half a seat.
@@ -99,7 +114,8 @@ impl MeasuredLoad {
         if !history.has_ended() {
             // A paused room's load is not in the measurements either, so its capacity stays reserved like a lobby's.
             let is_playing = history.get_frame_count() > 0 && !history.is_paused();
-            self.started_cost += if is_leader && is_playing { get_room_cost(settings) } else { 0 };
+            let total_cost = if is_leader { &mut self.started_cost } else { &mut self.started_followed_cost };
+            *total_cost += if is_playing { get_room_cost(settings) } else { 0 };
             let remaining_count = settings.frame_limit.saturating_sub(history.get_frame_count());
             let frame_count = remaining_count.min(DISK_HORIZON_S * settings.tick_hz);
             self.disk_growth_bytes += u64::from(frame_count) * (settings.seat_count * settings.input_bytes) as u64;
@@ -112,6 +128,10 @@ impl MeasuredLoad {
 pub struct NodeReport {
     pub measured_load: MeasuredLoad,
     pub cpu_load: CpuLoad,
+    /// The share of recent time that the event loop has spent in turns, including time without a CPU.
+    pub loop_utilization: f64,
+    /// The event loop has stalled repeatedly, and still does.
+    pub is_stalling: bool,
     pub is_slow: bool,
     pub max_lateness_us: u32,
     pub client_address_state: ClientAddressState,
@@ -119,6 +139,12 @@ pub struct NodeReport {
 }
 
 impl NodeReport {
+    /// Returns whether more rooms would harm the node's. `is_loop_overloaded` is the event loop's own verdict.
+    pub(crate) fn lacks_cpu_time(&self, is_loop_overloaded: bool) -> bool {
+        (is_loop_overloaded || self.is_stalling && self.loop_utilization > MAX_STALLING_UTILIZATION)
+            && !self.measured_load.is_nearly_idle(self.cpu_load.datagrams_per_s)
+    }
+
     pub(crate) fn complete_load(&self, load: NodeLoad) -> NodeLoad {
         let MeasuredLoad { ended_room_count, spectator_cost, started_cost, .. } = self.measured_load;
         let max_spectator_cost = load.room_capacity.saturating_mul(STANDARD_ROOM_COST) / SPECTATOR_BUDGET_DIVISOR;
@@ -127,7 +153,7 @@ impl NodeReport {
             ended_room_count,
             spectator_cost,
             is_cpu_reserved: self.cpu_load.is_saturated_by(load.led_cost, started_cost),
-            is_slow: self.is_slow,
+            is_slow: load.is_slow || self.is_slow || self.is_stalling,
             max_lateness_us: self.max_lateness_us,
             client_address_state: self.client_address_state,
             is_address_unproven: self.is_address_unproven,
@@ -167,6 +193,9 @@ pub struct NodeLoad {
     /// No player has reached the node since its start. Only the reports to its peers carry this.
     #[serde(skip)]
     pub is_address_unproven: bool,
+    /// Its load has overloaded it, so it accepts no rooms. Only the reports to its peers carry this.
+    #[serde(skip)]
+    pub lacks_cpu_time: bool,
 }
 
 impl NodeLoad {
@@ -251,6 +280,22 @@ mod tests {
         assert!(!NodeLoad { spectator_cost: 1000, ..idle }.can_lead(STANDARD_ROOM_COST, 0.5));
         assert!(NodeLoad { ended_room_count: 1999, led_cost: 960, ..idle }.can_lead(STANDARD_ROOM_COST, 0.5));
         assert!(!NodeLoad { ended_room_count: 2000, ..idle }.can_lead(STANDARD_ROOM_COST, 0.5));
+    }
+
+    #[test]
+    fn a_late_or_busy_loop_lacks_cpu_time_only_if_its_load_can_be_the_cause() {
+        let lacks_cpu_time = |room_count: u32, datagrams_per_s, loop_utilization, is_loop_overloaded| {
+            let measured_load = MeasuredLoad { started_cost: room_count * STANDARD_ROOM_COST, ..Default::default() };
+            let cpu_load = CpuLoad { datagrams_per_s, ..Default::default() };
+            let report =
+                NodeReport { measured_load, cpu_load, loop_utilization, is_stalling: true, ..Default::default() };
+            report.lacks_cpu_time(is_loop_overloaded)
+        };
+        assert!(!lacks_cpu_time(25, 15_000.0, 1.0, true), "a nearly idle loop is preempted");
+        assert!(!lacks_cpu_time(100, 56_000.0, 0.4, false), "a loop with time to spare stalls");
+        assert!(lacks_cpu_time(100, 56_000.0, 0.6, false), "a busy loop stalls");
+        assert!(lacks_cpu_time(50, 4000.0, 1.0, true), "the rooms' frames are grouped");
+        assert!(lacks_cpu_time(0, 100_000.0, 1.0, true), "other traffic overloads the loop");
     }
 
     #[test]

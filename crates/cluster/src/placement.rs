@@ -24,6 +24,9 @@ const MOVED_ROOM_INTERVAL: u64 = 8;
 const UNPROVEN_ADDRESSES_PENALTY: u32 = 1_000_000_000;
 /// For each slow member. Only a missing zone or an unverified member is worse.
 const SLOW_MEMBER_PENALTY: u32 = 1_050_000_000;
+/// Between two reports of a peer, suggestions add at most this share of its capacity to its load. A repeated request
+/// gets suggestions and makes no room, so many of those would make an empty peer look full.
+const MAX_SUGGESTED_SHARE: f32 = 0.1;
 
 /// A running room that looks for a node to move a replica to.
 pub struct MoveRequest<'a> {
@@ -94,12 +97,16 @@ impl Planner<'_> {
         }
     }
 
+    fn get_current_load(&self, member: &Member) -> Option<NodeLoad> {
+        let is_current = self.copysets.peers.get(&member.id).is_none_or(|peer| peer.is_reporting(self.now_us));
+        self.get_load(member).filter(|_| is_current)
+    }
+
     fn get_suitability(&self, member: &Member, demand: Demand) -> Suitability {
         if self.view.is_departed(member.id) || self.host.is_suspected(member.id) {
             return Suitability::Unreachable;
         }
-        let is_current = self.copysets.peers.get(&member.id).is_none_or(|peer| peer.is_reporting(self.now_us));
-        match self.get_load(member).filter(|_| is_current) {
+        match self.get_current_load(member) {
             // A node on trial accepts rooms, and gets one at a time.
             Some(load)
                 if !load.has_usable_address() && (!load.is_accepting_rooms || load.get_replica_share() > 0.0) =>
@@ -256,9 +263,14 @@ impl Planner<'_> {
         let demand = Demand { cost, priority: ReplicaPriority::Creation };
         let placement = self.rate_placement(self.choose_members(demand, None, salt)?, demand);
         // One of the three advisers' suggestions is taken. Counting it keeps a burst from landing on one node.
-        self.add_expected_cost(&placement.members[0], cost.div_ceil(3), 0);
-        for follower in &placement.members[1..] {
-            self.add_expected_cost(follower, 0, cost.div_ceil(3));
+        let cost = cost.div_ceil(3);
+        for (member, (led_cost, followed_cost)) in placement.members.iter().zip([(cost, 0), (0, cost), (0, cost)]) {
+            if let Some(peer) = self.copysets.peers.get_mut(&member.id)
+                && peer.load.get_capacity_share(peer.suggested_cost as f32) < MAX_SUGGESTED_SHARE
+            {
+                peer.suggested_cost = peer.suggested_cost.saturating_add(cost);
+                self.add_expected_cost(member, led_cost, followed_cost);
+            }
         }
         Ok(placement)
     }
@@ -272,6 +284,19 @@ impl Planner<'_> {
         })
     }
 
+    /// Returns why the nodes with `loads` cannot take a room.
+    fn find_shortage_cause(loads: impl Iterator<Item = NodeLoad> + Clone) -> UnavailableReason {
+        let is_usable = |load: &NodeLoad| load.has_usable_address() && (load.is_accepting_rooms || load.lacks_cpu_time);
+        // With fewer than two usable nodes, no free capacity would help.
+        if loads.clone().filter(is_usable).count() < loads.clone().count().min(2) {
+            UnavailableReason::UnusableServers
+        } else if loads.clone().all(|load| load.is_accepting_rooms) {
+            UnavailableReason::AtCapacity
+        } else {
+            UnavailableReason::NotAcceptingRooms
+        }
+    }
+
     /// Places a room on any three nodes: in the seconds after a start or a zone loss, if each copyset has a full node,
     /// and in a cluster with only two running servers. The third member may be unreachable: two of three commit.
     fn place_without_copyset(
@@ -283,13 +308,12 @@ impl Planner<'_> {
         let peers = self.copysets.peers.values().map(|peer| peer.member);
         let rated = peers.chain([self.local]).map(|member| (member, self.get_suitability(&member, demand)));
         let known = rated.filter(|(_, rating)| !matches!(rating, Suitability::Unverified | Suitability::Unreachable));
-        let mut loads = known.clone().filter_map(|(member, _)| self.get_load(&member));
-        let shortage = match loads.all(|load| load.is_accepting_rooms) {
-            true => UnavailableReason::AtCapacity,
-            false => UnavailableReason::NotAcceptingRooms,
-        };
-        // A node that knows only its own load cannot speak for the cluster.
-        let refusal = if known.clone().count() > 1 { shortage.clone() } else { UnavailableReason::Timeout };
+        let loads = known.clone().filter_map(|(member, _)| self.get_current_load(&member));
+        let shortage = Self::find_shortage_cause(loads.clone());
+        // A node that knows only its own load cannot speak for the cluster. Two servers have no copyset, and so get no
+        // load reports: each then speaks for itself.
+        let min_load_count = if self.view.alive_server_count < 3 { 1 } else { 2 };
+        let refusal = if loads.count() >= min_load_count { shortage.clone() } else { UnavailableReason::Timeout };
         let get_score = |member| self.get_load(&member).map(|load| (load.get_leader_score() * 1e6) as u32);
         let leaders = known.filter(|(member, _)| may_lead(member));
         let (leader, _) = leaders.min_by_key(|&(member, rating)| (rating, get_score(member))).ok_or(refusal)?;
@@ -303,7 +327,7 @@ impl Planner<'_> {
         };
         let (third, _) = choose_follower(&[leader, second])?;
         let has_capacity = |load: NodeLoad| load.has_replica_capacity(demand.cost, demand.priority);
-        if ![second, third].iter().all(|follower| self.get_load(follower).is_none_or(has_capacity)) {
+        if ![second, third].iter().all(|follower| self.get_current_load(follower).is_none_or(has_capacity)) {
             return Err(UnavailableReason::AtCapacity);
         }
         Ok([leader, second, third])

@@ -147,11 +147,13 @@ impl State {
     pub fn get_load(&self, host: &dyn PlacementHost) -> NodeLoad {
         // A machine has more work for its players' rooms when another leads them, so a busy CPU is no reason to refuse one.
         let is_cpu_a_limit = !self.config.has_colocated_players;
-        let lacks_cpu_time = is_cpu_a_limit && self.is_overloaded;
+        let lacks_cpu_time = is_cpu_a_limit && self.node_report.lacks_cpu_time(self.is_overloaded);
         let load = self.node_report.complete_load(NodeLoad {
             led_cost: self.local_rooms.load.led_cost + self.new_rooms.get_uncommitted_cost(),
             room_capacity: self.config.room_capacity,
             is_accepting_rooms: !self.is_draining() && !lacks_cpu_time && host.can_accept_rooms(),
+            is_slow: is_cpu_a_limit && self.is_overloaded,
+            lacks_cpu_time,
             ..self.local_rooms.load
         });
         NodeLoad { is_cpu_reserved: is_cpu_a_limit && load.is_cpu_reserved, ..load }

@@ -148,6 +148,6 @@ impl framelog_cluster::PlacementHost for ClusterHost<'_> {
     }
 
     fn can_accept_rooms(&self) -> bool {
-        self.context.health.can_accept_rooms(self.context.now_us)
+        self.context.health.can_accept_rooms()
     }
 }

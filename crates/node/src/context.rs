@@ -389,7 +389,7 @@ impl framelog_room::Host for RoomHost<'_> {
     }
 
     fn refuses_spectators(&self) -> bool {
-        self.context.degradation.is_severe()
+        self.context.degradation.refuses_spectators()
     }
 
     #[inline]

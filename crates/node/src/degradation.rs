@@ -14,6 +14,8 @@ const SATURATED_UTILIZATION: f64 = 0.96;
 const RELAXED_UTILIZATION: f64 = 0.9;
 /// One pause, and the backlog after it, fill fewer windows.
 const MIN_SATURATED_WINDOW_COUNT: u32 = 3;
+/// A refusal ends a spectator's session, so it takes more saturated windows than a few pauses in a row fill.
+const MIN_REFUSING_WINDOW_COUNT: u32 = 8;
 const LEVEL_INCREASE: f32 = 0.25;
 /// A loop that has not emptied its client socket for two windows falls behind fast, and rises by a whole level, as it
 /// does for a full link. The players must hear of the groups before they take the node for silent.
@@ -56,6 +58,8 @@ pub(crate) struct Degradation {
     saturated_count: u32,
     relaxed_count: u32,
     queue_count: u32,
+    /// The windows that the node's own load has saturated since the level was last 0.
+    overloaded_count: u32,
     has_led_room: bool,
 }
 
@@ -103,6 +107,18 @@ impl Degradation {
         let datagram_count = (load.received_per_s * QUEUE_DURATION_US / 1_000_000) as usize;
         self.client_queue_limit = (self.level > 0.0 && load.utilization > SATURATED_UTILIZATION)
             .then_some(datagram_count.max(MIN_QUEUE_DATAGRAM_COUNT));
+    }
+
+    /// Call it after [`Self::record_window`]. A node that `is_nearly_idle` is saturated only by the stalls of its machine.
+    pub fn record_cause(&mut self, is_nearly_idle: bool) {
+        self.overloaded_count = match self.level > 0.0 {
+            true => self.overloaded_count.saturating_add(u32::from(self.saturated_count > 0 && !is_nearly_idle)),
+            false => 0,
+        };
+    }
+
+    pub fn refuses_spectators(&self) -> bool {
+        self.is_severe() && self.overloaded_count >= MIN_REFUSING_WINDOW_COUNT
     }
 
     /// Groups all rooms' frames, so that their players do not hedge in each of the node's pauses.

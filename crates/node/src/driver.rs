@@ -276,7 +276,8 @@ impl Driver {
             }
         }
         io.record_turn(end_us - self.turn.start_us);
-        node.get_cluster().get_node_report().cpu_load = self.pacing.cpu_load;
+        let report = node.get_cluster().get_node_report();
+        (report.cpu_load, report.loop_utilization) = (self.pacing.cpu_load, self.pacing.utilization);
         if self.pacing.is_overloaded != was_overloaded {
             node.get_cluster().set_overloaded(self.pacing.is_overloaded);
             tracing::warn!(is_overloaded = self.pacing.is_overloaded, "the event loop's overload state changed");

@@ -38,6 +38,8 @@ const MIN_MEASURED_BATCH_COUNT: usize = 16;
 /// Each batch moves the estimate of a datagram's cost by this share of it, but by at least the minimum.
 const COST_STEP_SHARE: f32 = 1.0 / 64.0;
 const MIN_COST_STEP_NS: f32 = 50.0;
+/// An estimate that is too high admits too few rooms for another measured batch, so it expires after this many windows.
+const MAX_UNMEASURED_WINDOW_COUNT: u32 = 50;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pacing {
@@ -45,6 +47,8 @@ pub(crate) struct Pacing {
     window_datagram_count: u64,
     window_sent_count: u64,
     window_busy_us: u64,
+    /// The windows that have ended since the last batch of `MIN_MEASURED_BATCH_COUNT` datagrams.
+    unmeasured_window_count: u32,
     /// The part of `turn_interval_us` that saturation has added.
     extra_interval_us: u64,
     /// The least time between two reads of the client socket. With 0, every event starts a turn.
@@ -64,11 +68,19 @@ impl Pacing {
     /// batches, so that neither a pause nor a preemption distorts it.
     pub fn record_send(&mut self, datagram_count: usize, duration_us: u64) {
         self.window_sent_count += datagram_count as u64;
-        if datagram_count >= MIN_MEASURED_BATCH_COUNT {
-            let cost_ns = &mut self.cpu_load.datagram_cost_ns;
-            let step_ns = (*cost_ns * COST_STEP_SHARE).max(MIN_COST_STEP_NS);
-            *cost_ns += (duration_us as f32 * 1e3 / datagram_count as f32 - *cost_ns).clamp(-step_ns, step_ns);
+        if datagram_count == 0 {
+            return;
         }
+        let (cost_ns, sample_ns) =
+            (&mut self.cpu_load.datagram_cost_ns, duration_us as f32 * 1e3 / datagram_count as f32);
+        if datagram_count >= MIN_MEASURED_BATCH_COUNT {
+            self.unmeasured_window_count = 0;
+        } else if 2.0 * sample_ns >= *cost_ns {
+            // A smaller batch overstates the cost, so it counts only if it refutes the estimate.
+            return;
+        }
+        let step_ns = (*cost_ns * COST_STEP_SHARE).max(MIN_COST_STEP_NS);
+        *cost_ns += (sample_ns - *cost_ns).clamp(-step_ns, step_ns);
     }
 
     /// Returns the load of the window, if the turn has ended one.
@@ -78,6 +90,10 @@ impl Pacing {
         let window_us = end_us.saturating_sub(self.window_start_us);
         if window_us < WINDOW_US {
             return None;
+        }
+        self.unmeasured_window_count = self.unmeasured_window_count.saturating_add(1);
+        if self.unmeasured_window_count > MAX_UNMEASURED_WINDOW_COUNT {
+            self.cpu_load.datagram_cost_ns = 0.0;
         }
         let datagrams_per_s = self.window_datagram_count * 1_000_000 / window_us;
         let sent_per_s = std::mem::take(&mut self.window_sent_count) * 1_000_000 / window_us;
@@ -196,6 +212,22 @@ mod tests {
         }
         let CpuLoad { datagram_cost_ns, datagrams_per_s } = pacing.cpu_load;
         assert!(datagram_cost_ns == 12_000.0 && (99_000.0..=101_000.0).contains(&datagrams_per_s), "{pacing:?}");
+    }
+
+    #[test]
+    fn the_cost_of_slow_sends_ends_with_them_even_without_a_large_batch() {
+        // Without any send, and with fast small batches between rare large ones.
+        for has_sends in [false, true] {
+            let mut pacing = Pacing::default();
+            (0..1000).for_each(|_| pacing.record_send(20, 12_000));
+            assert_eq!(pacing.cpu_load.datagram_cost_ns, 600_000.0);
+            for index in 0..6000 {
+                let datagram_count = usize::from(has_sends) * if index % 2000 == 0 { 20 } else { 2 };
+                pacing.record_send(datagram_count, 5 * datagram_count as u64);
+                run_turns(&mut pacing, index..index + 1, 50, 2);
+            }
+            assert!(pacing.cpu_load.datagram_cost_ns <= 10_000.0, "{pacing:?}");
+        }
     }
 
     #[test]

@@ -24,7 +24,7 @@ const BAD_WINDOW_LIMIT: u32 = 3;
 const HUNG_WINDOW_COUNT: u32 = 2 * BAD_WINDOW_LIMIT;
 /// A node stays unhealthy this long after its last bad window, so that rooms do not oscillate.
 const RECOVERY_DELAY_US: u64 = 5_000_000;
-/// An overloaded node takes rooms again, as a last resort, once it has run without a stall for this long.
+/// A node no longer counts as stalling once it has run without a stall for this long.
 const STALL_FREE_DURATION_US: u64 = WINDOW_US / 2;
 
 #[derive(Debug, Default)]
@@ -207,13 +207,13 @@ impl Health {
         self.sync_window_count >= HUNG_WINDOW_COUNT
     }
 
-    /// Returns whether the node still stalls, and so takes no rooms.
+    /// Returns whether the node still stalls, whether its load or its machine is the cause.
     pub fn is_overloaded(&self, now_us: u64) -> bool {
         self.was_recently_overloaded(now_us) && now_us < self.last_stall_us + STALL_FREE_DURATION_US
     }
 
-    pub fn can_accept_rooms(&self, now_us: u64) -> bool {
-        !(self.is_overloaded(now_us) || self.has_hung_disk() || self.is_low_on_disk_space || self.has_unusable_address)
+    pub fn can_accept_rooms(&self) -> bool {
+        !(self.has_hung_disk() || self.is_low_on_disk_space || self.has_unusable_address)
     }
 
     pub fn was_recently_overloaded(&self, now_us: u64) -> bool {

@@ -70,6 +70,6 @@ impl PlacementHost for NodeView<'_> {
     }
 
     fn can_accept_rooms(&self) -> bool {
-        self.health.can_accept_rooms(self.now_us)
+        self.health.can_accept_rooms()
     }
 }

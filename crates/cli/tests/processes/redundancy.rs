@@ -361,3 +361,23 @@ fn a_room_is_created_as_soon_as_the_servers_have_stopped_stalling() {
     });
     create_room(&cluster, 1);
 }
+
+#[test]
+fn an_empty_cluster_creates_rooms_while_two_of_three_servers_stall() {
+    let mut cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
+    let (api, log_paths) = (cluster.get_api_client(2).clone(), [0, 1].map(|index| cluster.get_log_path(index)));
+    std::thread::scope(|scope| {
+        let backend = scope.spawn(|| {
+            wait_until("both servers report stalls", || {
+                log_paths.iter().all(|path| std::fs::read_to_string(path).unwrap().contains("is_overloaded=true"))
+            });
+            (0..10).for_each(|_| _ = api.create_room(&create_request(2, 60), None).unwrap());
+        });
+        while !backend.is_finished() {
+            (0..2).for_each(|index| cluster.pause_server(index, false));
+            sleep(Duration::from_millis(30));
+            (0..2).for_each(|index| cluster.resume_server(index));
+            sleep(Duration::from_millis(30));
+        }
+    });
+}

@@ -193,7 +193,7 @@ impl RoomCreation {
     }
 
     /// Moves the suggestions to `placements`, once every adviser has answered or is overdue.
-    fn collect_suggestions(&mut self, round: &Round, context: &Context, view: &View) {
+    fn collect_suggestions(&mut self, round: &Round, context: &Context) {
         let Some(first_index) = self.first_suggestion_index else { return };
         let calls = || round.calls[first_index..].iter().filter(|call| call.is_suggestion());
         let has_reply = calls().any(|call| call.reply.is_some());
@@ -205,37 +205,42 @@ impl RoomCreation {
         if !calls().all(|call| call.is_settled(context, timeout_us)) {
             return;
         }
-        let reply_count = calls().filter(|call| call.reply.is_some()).count();
-        if reply_count < calls().count().min(2) {
-            self.refusal = UnavailableReason::Timeout;
-        } else if self.refusal == UnavailableReason::NotAcceptingRooms {
-            self.refusal = UnavailableReason::AtCapacity;
-        }
+        self.refusal = self.combine_refusals(calls());
         for call in calls() {
             match &call.reply {
                 Some(Reply::Suggested(placement)) if self.is_premature(context, placement) => {
                     self.refusal = UnavailableReason::Timeout
                 }
                 Some(Reply::Suggested(placement)) => self.placements.push(Placement::clone(placement)),
-                // A lack of capacity takes the verdict of two advisers.
-                _ if reply_count < 2 || self.refusal == UnavailableReason::NotAcceptingRooms => {}
-                Some(Reply::Refused(
-                    reason @ (UnavailableReason::AtCapacity | UnavailableReason::NotAcceptingRooms),
-                )) => self.refusal = reason.clone(),
-                // A full adviser that knows only its own load. Two servers have no copyset, and so get no load reports.
-                Some(Reply::Refused(UnavailableReason::Timeout)) if view.alive_server_count < 3 => {
-                    self.refusal = UnavailableReason::NotAcceptingRooms
-                }
                 _ => {}
             }
-        }
-        // A silent adviser may be in a lost zone, whose reserve only the nodes with peers there have released.
-        if self.refusal == UnavailableReason::AtCapacity && reply_count < calls().count() {
-            self.refusal = UnavailableReason::NotAcceptingRooms;
         }
         self.placements.sort_by_key(|placement| std::cmp::Reverse(placement.get_rank()));
         self.first_suggestion_index = None;
         self.next_suggestion_us = context.now_us + STRAGGLER_TIMEOUT_US;
+    }
+
+    /// Returns the verdict of one round of `calls` to advisers. A shortage takes two of them, and no earlier round counts.
+    fn combine_refusals<'a>(&self, calls: impl Iterator<Item = &'a Call> + Clone) -> UnavailableReason {
+        use UnavailableReason::{AtCapacity, NotAcceptingRooms, Timeout, TooFewServers, UnusableServers};
+        let replies = calls.clone().filter_map(|call| call.reply.as_ref());
+        let count_refusals = |expected: UnavailableReason| {
+            replies.clone().filter(|reply| matches!(reply, Reply::Refused(reason) if *reason == expected)).count()
+        };
+        let call_count = calls.count();
+        let [full_count, overloaded_count, unusable_count] =
+            [AtCapacity, NotAcceptingRooms, UnusableServers].map(count_refusals);
+        if full_count + overloaded_count + unusable_count < call_count.clamp(1, 2) {
+            let has_too_few = self.refusal == TooFewServers && replies.count() >= call_count.min(2);
+            if has_too_few { TooFewServers } else { Timeout }
+        } else if unusable_count > 0 {
+            UnusableServers
+        } else if full_count == call_count {
+            AtCapacity
+        } else {
+            // A silent adviser may be in a lost zone, whose reserve only the nodes with peers there have released.
+            NotAcceptingRooms
+        }
     }
 
     /// Returns whether an adviser that has just started names a running server of which it has not heard yet. The room
@@ -265,10 +270,13 @@ impl RoomCreation {
     /// Returns the error, unless other suggestions may succeed.
     fn find_final_refusal(&self, context: &Context) -> Option<UnavailableReason> {
         let age_us = context.now_us - self.started_us;
+        // Suggestions can be older than the registry's answer, so the time of their collection counts.
+        let collected_us = self.next_suggestion_us.saturating_sub(STRAGGLER_TIMEOUT_US);
+        let is_early = collected_us < self.started_us + ADMISSION_TIMEOUT_US + 2 * context.round_trip_us;
         match &self.refusal {
             UnavailableReason::Timeout => None,
             UnavailableReason::TooFewServers if age_us < JOIN_TIMEOUT_US => None,
-            UnavailableReason::NotAcceptingRooms if age_us < ADMISSION_TIMEOUT_US + 2 * context.round_trip_us => None,
+            UnavailableReason::NotAcceptingRooms | UnavailableReason::UnusableServers if is_early => None,
             UnavailableReason::NotAcceptingRooms => Some(UnavailableReason::AtCapacity),
             reason => Some(reason.clone()),
         }
@@ -310,15 +318,19 @@ impl RoomCreation {
     }
 
     fn advance_placement(&mut self, round: &mut Round, context: &mut Context, view: &View) -> Decision {
-        self.collect_suggestions(round, context, view);
+        self.collect_suggestions(round, context);
         if self.register_committed_room(round, context) || !self.needs_placement(round, context) {
             return None;
         }
         if matches!(self.registry_step, RegistryStep::Idle) {
+            let replies = iter_orders(round).map(|(call, _)| &call.reply);
+            let full_count =
+                replies.filter(|reply| matches!(reply, Some(Reply::Refused(UnavailableReason::AtCapacity)))).count();
             match iter_orders(round).last().map(|(call, _)| &call.reply) {
                 // Concurrent requests may have filled only this leader, so fresh suggestions decide.
                 Some(Some(Reply::Refused(UnavailableReason::AtCapacity))) => {
-                    self.refusal = UnavailableReason::NotAcceptingRooms
+                    self.refusal =
+                        if full_count > 1 { UnavailableReason::NotAcceptingRooms } else { UnavailableReason::Timeout }
                 }
                 Some(Some(Reply::Refused(reason))) => self.refusal = reason.clone(),
                 // The other nodes of a preferred server or zone are probably silent too.

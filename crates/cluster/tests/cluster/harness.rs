@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use framelog_cluster::{
     ApiError, ApiRequest, ApiResponse, Cluster, ClusterConfig, ClusterMetrics, CreatedRoom, Host, InlineRegistry,
-    LocalRoom, MAX_MESSAGE_BYTES, PlacementHost,
+    LocalRoom, LossVerdict, MAX_MESSAGE_BYTES, PlacementHost, StuckReplica,
 };
 use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_fs::{MemoryFileSystem, UnreservedSpace};
@@ -85,6 +85,12 @@ pub struct World {
     pub messages: Vec<SentMessage>,
     /// The members that every node's failure detector suspects.
     pub suspected_members: BTreeSet<MemberId>,
+    /// The nodes whose replica of a room has no leader, and finds that room lost.
+    pub loss_verdicts: BTreeMap<(RoomId, NodeId), LossVerdict>,
+    /// Pairs of a member and one that it suspects.
+    pub suspected_pairs: BTreeSet<(MemberId, MemberId)>,
+    /// The members that cannot store another room.
+    pub unusable_members: BTreeSet<MemberId>,
 }
 
 pub struct TestNode {
@@ -152,11 +158,12 @@ impl Host for TestHost<'_> {
 
     fn get_room(&self, room_id: RoomId) -> Option<LocalRoom<'_>> {
         let room = self.world.rooms.get(&room_id).filter(|room| room.is_committed_at(&self.local))?;
+        let leader_id = self.get_stuck_replica(room_id).is_none().then_some(room.members[0].id);
         Some(LocalRoom {
             history: &room.history,
             replicas: room.members.to_vec(),
-            leader: Some(room.members[0].id),
-            is_current: room.members[0] == self.local,
+            leader: leader_id,
+            is_current: leader_id.is_some() && room.members[0] == self.local,
         })
     }
 
@@ -199,12 +206,13 @@ impl Host for TestHost<'_> {
         Some(ChunkStream::from_bytes(build_entries(room_id)))
     }
 
-    fn open_committed_stream(&self, _: RoomId) -> Option<ChunkStream> {
-        None
+    fn open_committed_stream(&self, room_id: RoomId) -> Option<ChunkStream> {
+        self.open_entry_stream(room_id)
     }
 
-    fn get_stuck_replica(&self, _: RoomId) -> Option<framelog_cluster::StuckReplica> {
-        None
+    fn get_stuck_replica(&self, room_id: RoomId) -> Option<StuckReplica> {
+        let verdict = *self.world.loss_verdicts.get(&(room_id, self.local.id.node_id))?;
+        Some(StuckReplica { commit_length: 1, is_unreadable: false, verdict: Some(verdict) })
     }
 
     fn get_file_queue(&mut self) -> &mut FileQueue {
@@ -219,10 +227,11 @@ impl Host for TestHost<'_> {
 impl PlacementHost for TestHost<'_> {
     fn is_suspected(&self, member_id: MemberId) -> bool {
         self.world.suspected_members.contains(&member_id)
+            || self.world.suspected_pairs.contains(&(self.local.id, member_id))
     }
 
     fn can_accept_rooms(&self) -> bool {
-        true
+        !self.world.unusable_members.contains(&self.local.id)
     }
 }
 
@@ -414,6 +423,14 @@ impl Network {
         let node = &mut self.nodes[index];
         let host = &mut TestHost { local: node.member, world: &mut self.world, file_queue: &mut node.file_queue };
         call(node.cluster.as_mut().expect("the node is running"), self.now_us, host)
+    }
+
+    /// Begins or ends an overload of a node by its own traffic.
+    pub fn set_overloaded(&mut self, index: usize, is_overloaded: bool) {
+        self.call_node(index, |cluster, _, _| {
+            cluster.get_node_report().cpu_load.datagrams_per_s = if is_overloaded { 200_000.0 } else { 0.0 };
+            cluster.set_overloaded(is_overloaded);
+        });
     }
 
     pub fn get_metrics(&self) -> Vec<ClusterMetrics> {

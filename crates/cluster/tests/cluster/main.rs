@@ -16,6 +16,7 @@ mod operator_actions;
 mod pages;
 mod placement;
 mod random_faults;
+mod refusals;
 mod registry;
 mod reserve;
 mod rival_rooms;

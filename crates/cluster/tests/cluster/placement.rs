@@ -222,13 +222,13 @@ fn a_large_room_costs_more_capacity() {
 #[test]
 fn overloaded_and_draining_nodes_get_no_rooms() {
     let mut network = Network::new(12).with_servers(9);
-    network.call_node(3, |cluster, _, _| cluster.set_overloaded(true));
+    network.set_overloaded(3, true);
     network.call_node(4, |cluster, _, _| cluster.begin_drain());
     network.run_for_ms(500);
     assert_eq!(network.create_rooms(4, 200, 200), 200);
     let mut members = network.world.rooms.values().flat_map(|room| room.members);
     assert!(members.all(|member| ![3, 4].contains(&get_node_index(&member))));
-    (0..9).for_each(|index| network.call_node(index, |cluster, _, _| cluster.set_overloaded(true)));
+    (0..9).for_each(|index| network.set_overloaded(index, true));
     assert_eq!(network.create_room(0, None), Err(UnavailableReason::AtCapacity.into()));
 }
 
@@ -290,7 +290,7 @@ fn a_node_leads_no_more_waiting_rooms_than_its_measured_cpu_cost_allows() {
 #[test]
 fn a_creation_outlasts_an_overload_that_ends_within_400_ms() {
     let mut network = Network::new(12).with_servers(4);
-    (0..4).for_each(|index| network.call_node(index, |cluster, _, _| cluster.set_overloaded(true)));
+    (0..4).for_each(|index| network.set_overloaded(index, true));
     network.run_for_ms(500);
     let request_id = network.send_request(0, build_create_request(None));
     network.run_for_ms(400);

@@ -110,6 +110,9 @@ impl Node {
     /// Takes in the `load` of the event loop's latest window.
     pub fn record_window(&mut self, load: WindowLoad) {
         self.context.record_window(load);
+        let report = self.cluster.get_node_report();
+        report.is_stalling = self.context.health.is_overloaded(self.context.now_us);
+        self.context.degradation.record_cause(report.measured_load.is_nearly_idle(load.datagrams_per_s));
     }
 
     pub(crate) fn get_degradation(&self) -> &Degradation {

@@ -9,10 +9,13 @@ use framelog_testkit::{SETTINGS, World};
 
 /// Runs for `duration_ms` in which every event loop is saturated.
 fn run_saturated(world: &mut World, duration_ms: u64) {
+    run_saturated_at_rate(world, duration_ms, 200_000.0);
+}
+
+fn run_saturated_at_rate(world: &mut World, duration_ms: u64, datagrams_per_s: f32) {
+    let load = WindowLoad { utilization: 1.0, datagrams_per_s, ..Default::default() };
     for _ in 0..duration_ms {
-        (0..3).for_each(|index| {
-            world.get_node(index).record_window(WindowLoad { utilization: 1.0, ..Default::default() })
-        });
+        (0..3).for_each(|index| world.get_node(index).record_window(load));
         world.run_for_ms(1);
     }
 }
@@ -60,6 +63,25 @@ fn a_new_spectator_is_refused_and_an_earlier_one_keeps_watching() {
     let expected_state = SessionState::Failed(SessionError::Refused(Refusal::TooManySessions));
     assert_eq!(world.players[newcomer].session.get_state(), expected_state);
     assert!(world.players[earlier].get_confirmed_frame_count() > frame_count + 100);
+}
+
+#[test]
+fn nearly_idle_servers_whose_loops_are_preempted_admit_a_spectator() {
+    let mut world = World::start_match();
+    run_saturated_at_rate(&mut world, 1000, 1000.0);
+    let spectator = world.add_spectator(0);
+    run_saturated_at_rate(&mut world, 2000, 1000.0);
+    assert!(world.players[spectator].get_confirmed_frame_count() > 100);
+}
+
+#[test]
+fn a_short_saturation_of_busy_servers_refuses_no_spectator() {
+    let mut world = World::start_match();
+    // Each millisecond is a window, so the level reaches 1.25.
+    run_saturated(&mut world, 7);
+    let spectator = world.add_spectator(0);
+    world.run_for_ms(2000);
+    assert!(world.players[spectator].get_confirmed_frame_count() > 100);
 }
 
 #[test]

@@ -81,9 +81,9 @@ impl From<ApiError> for HttpError {
             ApiError::Unavailable { reason, retry_after_s } => {
                 let code = match reason {
                     UnavailableReason::AtCapacity | UnavailableReason::NotAcceptingRooms => "at_capacity",
-                    UnavailableReason::TooFewServers | UnavailableReason::Registry(RequestError::NotJoined) => {
-                        "too_few_servers"
-                    }
+                    UnavailableReason::TooFewServers
+                    | UnavailableReason::UnusableServers
+                    | UnavailableReason::Registry(RequestError::NotJoined) => "too_few_servers",
                     UnavailableReason::Timeout | UnavailableReason::PausedRoom { .. } => "timeout",
                     UnavailableReason::TooManyRequests => "too_many_requests",
                     UnavailableReason::DuplicateServerId => "duplicate_server_id",
