@@ -1,8 +1,9 @@
 //! The first leader's part of a creation: it starts the log, reports the commit of entry 0, and ends a room that is
 //! not going to be registered.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 
+use framelog_metadata::Request;
 use framelog_protocol::{Creation, EndReason, RoomId, ServerAddress};
 use rustc_hash::FxHashMap;
 
@@ -10,6 +11,7 @@ use crate::UnavailableReason;
 use crate::host::{list_client_addresses, list_token_addresses};
 use crate::load::get_room_cost;
 use crate::message::{Caller, Context, Reply, RoomOrder};
+use crate::registry::Requester;
 use crate::state::State;
 
 /// How long a first leader recognizes a repeated order. It exceeds the life of a creation request.
@@ -27,11 +29,8 @@ enum Progress {
     Abandoned,
 }
 
-/// Ends a room that was not registered, if the local node leads it. One with players has got tokens through a sweep.
-pub(crate) fn discard_room(context: &mut Context, room_id: RoomId) {
-    if context.host.get_room(room_id).is_some_and(|room| !room.has_players() && !room.history.has_ended()) {
-        context.host.end_room(room_id, EndReason::Discarded);
-    }
+fn is_unclaimed(context: &Context, room_id: RoomId) -> bool {
+    context.host.get_room(room_id).is_some_and(|room| !room.has_players() && !room.history.has_ended())
 }
 
 /// The orders of the last seconds.
@@ -40,6 +39,8 @@ pub(crate) struct NewRooms {
     rooms: FxHashMap<RoomId, Progress>,
     expiries: VecDeque<(u64, RoomId)>,
     uncommitted_cost: u32,
+    /// The rooms whose ids the registry has closed, and whose ends are not committed yet.
+    discarded_room_ids: BTreeSet<RoomId>,
 }
 
 impl NewRooms {
@@ -61,12 +62,27 @@ impl NewRooms {
         }
     }
 
+    /// Ends a room whose id the registry has closed, if the local node leads it.
+    pub fn discard_room(&mut self, context: &mut Context, room_id: RoomId) {
+        if is_unclaimed(context, room_id) {
+            self.discarded_room_ids.insert(room_id);
+            context.host.end_room(room_id, EndReason::Discarded);
+        }
+    }
+
+    pub fn is_discarding(&self, room_id: RoomId) -> bool {
+        self.discarded_room_ids.contains(&room_id)
+    }
+
     pub fn abandon_room(&mut self, context: &mut Context, room_id: RoomId) {
         match self.rooms.get_mut(&room_id) {
             Some(Progress::Uncommitted { caller, .. }) => *caller = None,
+            Some(Progress::Abandoned) => {}
             Some(progress) => {
                 *progress = Progress::Abandoned;
-                discard_room(context, room_id);
+                // A sweep may have given the room to a repeated request, so only the registry can allow its end.
+                let request = Request::WithdrawRoom { room_id };
+                context.submit_registry_request(Requester::UnregisteredRoom(room_id), request, None);
             }
             // The order may still arrive.
             None => self.insert_room(context.now_us, room_id, Progress::Abandoned),
@@ -124,6 +140,9 @@ impl State {
 
     /// Call it when the local replica has changed.
     pub fn complete_creation(&mut self, context: &mut Context, room_id: RoomId) {
+        if self.new_rooms.is_discarding(room_id) && !is_unclaimed(context, room_id) {
+            self.new_rooms.discarded_room_ids.remove(&room_id);
+        }
         let Some(&Progress::Uncommitted { cost, caller }) = self.new_rooms.rooms.get(&room_id) else { return };
         let Some(room) = context.host.get_room(room_id) else { return };
         let mut addresses = list_client_addresses(&room.replicas, room.leader);

@@ -69,6 +69,9 @@ pub enum Request {
     /// In a sweep: reports a replica that does not know whether its entry 0 is committed. Unless another report shows
     /// more, the room is [`RoomStatus::Uncommitted`]. Answered with [`Response::Done`].
     AdoptUncommittedRoom(AdoptedRoom),
+    /// For a room that its creation has given up without tokens. Answered with [`Response::RoomIdClosed`] once no request can
+    /// get the room, even if a sweep had adopted it, or with [`Response::Room`] if one may have got it.
+    WithdrawRoom { room_id: RoomId },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -176,6 +176,7 @@ impl Registry {
             Request::EndRoom { room_id, retention } => self.report_end(room_id, retention),
             Request::DiscardRoom { room_id, retention } => self.discard_room(room_id, retention),
             Request::CloseRoomId { room_id } => return Ok(self.close_unregistered_id(room_id)),
+            Request::WithdrawRoom { room_id } => return Ok(self.withdraw_room(room_id)),
             Request::MarkRoomLost { room_id, searched_status, retention_s } => {
                 return Ok(Response::Room(self.mark_room_lost(room_id, searched_status, retention_s)));
             }

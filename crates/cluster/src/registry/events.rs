@@ -4,7 +4,6 @@ use framelog_metadata::{MemberState, RequestResult, Response};
 
 use super::{RegistryEvent, Requester};
 use crate::message::Context;
-use crate::new_rooms::discard_room;
 use crate::state::State;
 
 impl State {
@@ -58,7 +57,7 @@ impl State {
             Requester::Sweep(lineage_id) => self.handle_sweep_result(context, lineage_id, result),
             Requester::ClosedRoom(room_id) => self.closed_rooms.handle_result(room_id, result),
             Requester::UnregisteredRoom(room_id) if result == Ok(Response::RoomIdClosed) => {
-                discard_room(context, room_id)
+                self.new_rooms.discard_room(context, room_id)
             }
             Requester::None | Requester::UnregisteredRoom(_) => {}
             Requester::ResultCheck => self.handle_check_result(context, result),

@@ -1,5 +1,6 @@
 //! Keys for which an interrupted attempt has started a second room, through a power loss of all servers.
 
+use framelog_cluster::ApiRequest;
 use framelog_protocol::RoomId;
 
 use crate::harness::{Network, build_create_request, get_node_index, unwrap_creation};
@@ -81,5 +82,39 @@ fn each_of_2000_contested_keys_finds_its_winner() {
     network.run_for_ms(20_000);
     for (key, room_id) in rooms {
         assert_eq!(network.create_room(0, Some(&key)).map(|room| room.room_id), Ok(room_id), "{key}");
+    }
+}
+
+#[test]
+fn a_repeated_request_gets_no_room_that_a_failed_creation_discards_around_a_rebuild() {
+    // The creation fails after 3.5 s, and the command rebuilds the registry 2 s after it is given.
+    for (seed, command_ms) in (0..).zip((0..5000).step_by(500)) {
+        let mut network = Network::new(seed).with_servers(3);
+        network.is_commit_suspended = true;
+        network.send_request(1, build_create_request(Some("key")));
+        network.run_for_ms(100);
+        let first_room_id = *network.world.rooms.keys().next().unwrap();
+        for elapsed_ms in (0..8000).step_by(10) {
+            if elapsed_ms == command_ms {
+                network.send_request(0, ApiRequest::RecoverRegistry { lost_server_ids: vec![], discards_logs: true });
+            }
+            // The later placements never get beyond the memory of their first leaders.
+            network.world.rooms.retain(|room_id, _| *room_id == first_room_id);
+            network.world.uncommitted_rooms.retain(|room_id| *room_id == first_room_id);
+            if elapsed_ms == 3600 {
+                // Entry 0 commits, and an end does not.
+                network.is_commit_suspended = false;
+                network.run_for_ms(1);
+                network.is_commit_suspended = true;
+            }
+            network.run_for_ms(10);
+        }
+        let request_id = network.send_request(2, build_create_request(Some("key")));
+        network.run_for_ms(100);
+        network.is_commit_suspended = false;
+        let room_id = unwrap_creation(network.wait_for_response(request_id)).unwrap().room_id;
+        network.run_for_ms(7000);
+        let live_rooms = network.world.rooms.iter().filter(|(_, room)| !room.history.has_ended());
+        assert_eq!(Vec::from_iter(live_rooms.map(|(room_id, _)| *room_id)), [room_id], "command_ms = {command_ms}");
     }
 }

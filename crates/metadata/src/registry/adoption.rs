@@ -5,7 +5,7 @@ use framelog_protocol::RoomId;
 use super::Registry;
 use super::keys::{KeyHash, KeyRow};
 use super::room_ids::{IdClass, get_number};
-use crate::api::{AdoptedRoom, Retention, RoomStatus};
+use crate::api::{AdoptedRoom, Response, Retention, RoomStatus};
 
 impl Registry {
     fn is_unknown(&self, room_id: RoomId) -> bool {
@@ -126,11 +126,27 @@ impl Registry {
         key_hash.filter(|hash| self.keys.rows.get(*hash).is_some_and(|row| row.room_id == room_id))
     }
 
+    /// Returns whether a request with the room's key gets the room.
+    fn may_have_tokens(&self, room_id: RoomId) -> bool {
+        self.find_bound_hash(room_id).is_some_and(|hash| self.find_binding(Some(u128::from_le_bytes(hash))).is_ok())
+    }
+
+    pub(super) fn withdraw_room(&mut self, room_id: RoomId) -> Response {
+        if self.header.ids.classify_id(room_id) != IdClass::Foreign {
+            return self.close_unregistered_id(room_id);
+        }
+        let status = self.get_room_status(room_id);
+        if self.may_have_tokens(room_id) || matches!(status, RoomStatus::Ended { .. } | RoomStatus::Lost) {
+            return Response::Room(status);
+        }
+        // Also after the sweep, because a replica that regains a leader is reported again.
+        self.closed_numbers.insert(get_number(room_id), ());
+        self.remove_adopted_room(room_id);
+        Response::RoomIdClosed
+    }
+
     pub(super) fn discard_room(&mut self, room_id: RoomId, retention: Retention) {
-        let may_have_tokens = self
-            .find_bound_hash(room_id)
-            .is_some_and(|hash| self.find_binding(Some(u128::from_le_bytes(hash))).is_ok());
-        if may_have_tokens || self.lost_rooms.contains_key(room_id) {
+        if self.may_have_tokens(room_id) || self.lost_rooms.contains_key(room_id) {
             return self.report_end(room_id, retention);
         }
         self.close_id(room_id);
