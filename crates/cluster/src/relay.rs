@@ -98,6 +98,12 @@ impl Context<'_> {
         }
     }
 
+    /// Returns whether a relay has delivered a message of `target` in the last seconds.
+    pub fn has_working_relay(&self, target: &Member) -> bool {
+        let route = self.outbox.routes.routes.get(&target.peer_address);
+        route.is_some_and(|route| self.now_us < route.contact_time_us + REPLY_DURATION_US)
+    }
+
     /// Sends a copy of `message` through a relay, if it is a reply and requests from `peer_address` come through one.
     pub fn relay_reply(&mut self, peer_address: SocketAddr, message: &Message) {
         if let Some(&route) = self.outbox.routes.routes.get(&peer_address)

@@ -282,7 +282,8 @@ impl State {
 
     pub fn poll_operation(&mut self, context: &mut Context, operation_id: u64) {
         let Some((round, operation)) = self.operations.get_mut(&operation_id) else { return };
-        let Some(outcome) = operation.poll(round, context, self.membership.get_view()) else { return };
+        let view = self.membership.get_view();
+        let Some(outcome) = operation.poll(round, context, view) else { return round.relay_new_calls(context, view) };
         self.operations.remove(&operation_id);
         match outcome {
             Outcome::Response { request_id, response } => self.api_responses.push_back((request_id, response)),

@@ -39,6 +39,8 @@ const RETRANSMIT_INTERVAL_US: u64 = 40_000;
 const STRAGGLER_TIMEOUT_US: u64 = 60_000;
 /// How long a node may be silent, despite retransmissions, before an operation turns to another.
 const SILENCE_TIMEOUT_US: u64 = 150_000;
+/// What a relay adds to the round trip between nearby servers.
+const RELAY_DELAY_US: u64 = 5000;
 const SWEEP_RETRY_DELAY_US: u64 = 250_000;
 /// Requests to all nodes are paced so that the replies cannot fill the peer socket.
 const REQUEST_INTERVAL_US: u64 = 200;
@@ -93,13 +95,15 @@ struct Call {
 }
 
 impl Call {
-    /// Returns whether the target has answered, or has been silent for a round trip and, unless it is suspected, for
-    /// `timeout_us` more.
+    /// Returns whether the target has answered, or has been silent for a round trip and for `timeout_us` more. A suspected
+    /// target gets that time only if it answers through a relay.
     fn is_settled(&self, context: &Context, timeout_us: u64) -> bool {
         let silence_start_us = self.contact_time_us + context.round_trip_us;
         self.reply.is_some()
             || context.now_us >= silence_start_us + timeout_us
-            || context.now_us >= silence_start_us && context.host.is_suspected(self.target.id)
+            || context.now_us >= silence_start_us + RELAY_DELAY_US
+                && context.host.is_suspected(self.target.id)
+                && !context.has_working_relay(&self.target)
     }
 }
 
@@ -109,6 +113,8 @@ pub(crate) struct Round {
     /// The call index of `calls[0]`. Replies to earlier rounds have lower indices.
     first_call_index: u32,
     calls: Vec<Call>,
+    /// The calls that [`Self::relay_new_calls`] has visited.
+    visited_call_count: usize,
     started_us: u64,
     /// The id of the latest call to the registry, and its result until that is taken.
     registry_call: (u64, Option<RequestResult>),
@@ -125,6 +131,7 @@ impl Round {
             operation_id,
             first_call_index: 0,
             calls: Vec::new(),
+            visited_call_count: 0,
             started_us: now_us,
             registry_call: (0, None),
             registry_request: None,
@@ -166,6 +173,7 @@ impl Round {
     fn restart(&mut self, now_us: u64) {
         self.first_call_index += self.calls.len() as u32;
         self.calls.clear();
+        self.visited_call_count = 0;
         self.started_us = now_us;
     }
 
@@ -207,6 +215,16 @@ impl Round {
     /// Returns the time for which many unanswered calls may just be waiting in queues.
     fn get_backlog_us(&self, view: &View) -> u64 {
         (self.iter_awaited_calls(view).count() as u64).saturating_sub(INITIAL_REQUEST_COUNT) * BACKLOG_PER_CALL_US
+    }
+
+    /// Sends the new calls to suspected nodes through relays too, because only the link may have failed. The operation gives
+    /// up on such a node before the first retransmission.
+    pub fn relay_new_calls(&mut self, context: &mut Context, view: &View) {
+        for index in std::mem::replace(&mut self.visited_call_count, self.calls.len())..self.calls.len() {
+            if context.host.is_suspected(self.calls[index].target.id) {
+                context.relay_request(view, &self.calls[index].target, &self.build_message(index), true);
+            }
+        }
     }
 
     pub fn retransmit_requests(&mut self, context: &mut Context, view: &View) {

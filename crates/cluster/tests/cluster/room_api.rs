@@ -269,3 +269,25 @@ fn every_server_serves_a_replay_at_250_ms_between_servers() {
         assert_eq!(download_replay(&mut network, index, room_id), Ok(build_replay(room_id)));
     }
 }
+
+#[test]
+fn servers_that_suspect_each_other_across_a_broken_link_answer_for_each_others_rooms() {
+    for (delay_us, links) in [(0, &[(0, 2), (2, 0)][..]), (0, &[(0, 2)]), (10_000, &[(0, 2), (2, 0)])] {
+        let mut network = Network::new(31);
+        network.delay_us = delay_us;
+        let mut network = network.with_servers(3);
+        let room_ids = Vec::from_iter((0..12).map(|_| network.create_room(1, None).unwrap().room_id));
+        network.blocked_links.extend(links);
+        let [first_id, last_id] = [0, 2].map(|index| network.nodes[index].member.id);
+        network.world.suspected_pairs.extend([(first_id, last_id), (last_id, first_id)]);
+        for room_id in room_ids {
+            // No relay is still known to work after this time.
+            network.run_for_ms(5000);
+            let (start_us, index) = (network.now_us, 2 - get_node_index(&network.world.rooms[&room_id].members[0]));
+            query_room(&mut network, index, ApiRequest::InspectRoom { room_id }).unwrap();
+            assert!(query_room(&mut network, index, ApiRequest::EndRoom { room_id }).unwrap().has_ended());
+            network.create_room(index, None).unwrap();
+            assert!(network.now_us - start_us < 1_000_000, "{} us with {links:?}", network.now_us - start_us);
+        }
+    }
+}
