@@ -122,9 +122,16 @@ impl Context<'_> {
         if let Some(route) = route {
             self.send_through_relay(route.relay, target_id, message);
         }
-        let is_running = view.get_entry(target_id).is_some_and(|entry| entry.state != NodeState::Down);
         let is_proven = route.is_some_and(|route| self.now_us < route.contact_time_us + PROVEN_ROUTE_US);
-        if !is_overdue || !is_running || is_proven || self.round_trip_us >= MAX_ROUND_TRIP_US {
+        if is_overdue && !is_proven {
+            self.try_random_relays(view, target_id, message);
+        }
+    }
+
+    /// Sends copies of `message` through random relays, as far as the budget allows.
+    pub fn try_random_relays(&mut self, view: &View, target_id: NodeId, message: &Message) {
+        let is_running = view.get_entry(target_id).is_some_and(|entry| entry.state != NodeState::Down);
+        if !is_running || self.round_trip_us >= MAX_ROUND_TRIP_US {
             return;
         }
         let (entries, end_ids) = (view.get_entries(), [target_id.server_id, self.local.id.node_id.server_id]);

@@ -24,6 +24,8 @@ pub(crate) struct RegistryMessage {
     datagram: Vec<u8>,
     /// The receiver's latest datagrams have reached the sender without a relay, and no answer is overdue.
     has_direct_link: bool,
+    /// The sender hears no answer on any path.
+    is_unanswered: bool,
 }
 
 /// The datagrams since the latest answer.
@@ -52,6 +54,8 @@ struct Path {
     relayed_us: Option<u64>,
     /// The `has_direct_link` of the latest message.
     has_direct_contact: bool,
+    /// Its `is_unanswered`, until the next datagram is sent.
+    needs_other_relay: bool,
     unanswered: Unanswered,
     /// Only a message with `has_direct_link` answers these.
     unconfirmed: Unanswered,
@@ -97,10 +101,14 @@ impl RegistryTransport {
         let max_lag_us = context.round_trip_us + ANSWER_TIMEOUT_US / 2;
         let is_only_relayed = path.relayed_us > path.direct.map(|(_, time_us)| time_us + max_lag_us);
         let has_direct_link = observed_member.is_some() && !is_silent && !is_only_relayed;
-        let message = Message::Registry(RegistryMessage { datagram, has_direct_link });
+        let message = Message::Registry(RegistryMessage { datagram, has_direct_link, is_unanswered: is_silent });
         let is_relayed = path.relayed_us.is_some_and(|time_us| now_us < time_us + RECENT_US);
         // A relay forwards at the full rate only between two nodes that both use it.
-        if is_unconfirmed || is_relayed && !(has_direct_link && path.has_direct_contact) {
+        if std::mem::take(&mut path.needs_other_relay) {
+            // The relay that delivers the target's datagrams may work in that direction only.
+            context.relay_request(view, &target, &message, false);
+            context.try_random_relays(view, target.id.node_id, &message);
+        } else if is_unconfirmed || is_relayed && !(has_direct_link && path.has_direct_contact) {
             context.relay_request(view, &target, &message, is_silent || !is_relayed);
         }
         context.send_message(&target, message);
@@ -120,7 +128,7 @@ impl RegistryTransport {
         } else {
             path.relayed_us = Some(context.now_us);
         }
-        path.has_direct_contact = message.has_direct_link;
+        (path.has_direct_contact, path.needs_other_relay) = (message.has_direct_link, message.is_unanswered);
         if message.has_direct_link {
             path.unconfirmed = Unanswered::default();
         }

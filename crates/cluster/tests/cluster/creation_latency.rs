@@ -267,3 +267,22 @@ fn a_dead_adviser_delays_a_creation_by_under_30_ms() {
     let slow_count = latencies_ms.iter().filter(|latency_ms| **latency_ms >= 45).count();
     assert!(slow_count <= 2, "{latencies_ms:?}");
 }
+
+/// The leader hears the server last through a relay that it cannot send to either.
+#[test]
+fn a_registry_leader_that_cannot_send_to_two_of_five_servers_delays_no_creation_by_a_second() {
+    for (seed, delay_ms) in (0..).zip((0..2000).step_by(250)) {
+        let mut network = Network::new(seed).with_servers(5);
+        let leader_index = find_leader(&network, 0);
+        let [index, relay_index] = [1, 2].map(|offset| (leader_index + offset) % 5);
+        network.slowest_sender_index = Some(relay_index);
+        network.blocked_links.extend([(leader_index, index), (leader_index, relay_index)]);
+        network.run_for_ms(delay_ms);
+        for _ in 0..10 {
+            let start_us = network.now_us;
+            network.create_room(index, None).unwrap();
+            assert!(network.now_us - start_us <= 1_000_000, "seed = {seed}: {} us", network.now_us - start_us);
+            network.run_for_ms(300);
+        }
+    }
+}

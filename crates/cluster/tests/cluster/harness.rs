@@ -264,6 +264,8 @@ pub struct Network {
     delayed_messages: VecDeque<(u64, SentMessage)>,
     /// The pairs of sender and receiver between which all messages are lost.
     pub blocked_links: BTreeSet<(usize, usize)>,
+    /// This node's messages arrive after the others of their step.
+    pub slowest_sender_index: Option<usize>,
     /// While it is set, no room commits an entry.
     pub is_commit_suspended: bool,
     /// By the two bytes that name the kind of a message. A handshake has none.
@@ -288,6 +290,7 @@ impl Network {
             message_cost_us: 0,
             delayed_messages: VecDeque::new(),
             blocked_links: BTreeSet::new(),
+            slowest_sender_index: None,
             is_commit_suspended: false,
             sent_message_counts: BTreeMap::new(),
             rng: StdRng::seed_from_u64(seed),
@@ -469,6 +472,9 @@ impl Network {
         for (_, _, bytes, is_handshake) in &self.world.messages {
             let kind = [bytes[0], if bytes[0] < 2 { bytes[1] } else { 0 }];
             *self.sent_message_counts.entry((!is_handshake).then_some(kind)).or_default() += 1;
+        }
+        if let Some(index) = self.slowest_sender_index {
+            self.world.messages.sort_by_key(|(sender, ..)| get_node_index(sender) == index);
         }
         let messages = self.world.messages.drain(..);
         let messages = messages
