@@ -41,3 +41,6 @@ Only the last option was built.
 its rooms then do lack that time.
 
 Three tests made an empty node overloaded by a flag, and expected a refusal. They now give it the traffic of an overloaded one, and assert the same.
+
+`known_issue_matches_go_on_with_four_times_the_packets_that_the_links_carry` stopped failing on its one seed, although nothing had fixed that issue: seeds 1 to 4 had 32, 26, 19 and 33% frozen frames before, and 18, 25, 25 and 30% after, against a limit of 25%.
+It now requires the same limit of all four.

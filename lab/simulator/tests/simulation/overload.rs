@@ -77,7 +77,14 @@ fn matches_go_on_with_twice_the_packets_that_the_links_carry() {
 #[ignore = "simulates 240 rooms for 30 s"]
 #[should_panic(expected = "failover_freeze_count exceeds")]
 fn known_issue_matches_go_on_with_four_times_the_packets_that_the_links_carry() {
-    assert_matches_go_on(&limit_packets(4.0), 0.25);
+    // The frozen share is 18 to 33%, so a single seed may keep the limit.
+    let scenario = limit_packets(4.0);
+    let scenarios = [1, 2, 3, 4].map(|seed| Scenario { seed, ..scenario.clone() });
+    let max_freeze_count = 0.25 * (ROOM_COUNT * 4 * 60) as f64 * scenario.duration_s;
+    for scenario in &scenarios {
+        assert_metric_at_most(&simulate(scenario), "failover_freeze_count", max_freeze_count);
+    }
+    scenarios.iter().for_each(|scenario| assert_matches_go_on(scenario, 0.25));
 }
 
 #[test]
