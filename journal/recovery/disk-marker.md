@@ -1,7 +1,7 @@
 # A marker in the host's memory
 
 **Problem.** A restarted server may vote for its earlier boot only if its disk has everything that this boot acknowledged, and a disk cannot show that it is no older
-copy of itself. The recovery rules therefore take the evidence from a file on `tmpfs`. This entry has the decisions about that file.
+copy of itself. The recovery rules therefore take the evidence from a file on `tmpfs`. This entry has the decisions about that file. [A later one](marker-vouches-for-copies.md) replaces those about copies.
 
 ## What it holds
 

@@ -23,6 +23,8 @@ pub struct RestoredLog {
     pub first_sequence: u64,
     /// The sequence of the newest batch, or 0 for an empty log. All restored batches must be durable.
     pub last_sequence: u64,
+    /// Whether batches after `last_sequence` were discarded for more than a torn write.
+    pub is_corrupt: bool,
 }
 
 /// The state of all logs of a server, for one run of boots of which each found every synced write of its predecessor.
@@ -33,6 +35,8 @@ pub struct Marker {
     pub(crate) is_outdated: bool,
     /// Whether the first boot of the run found that another run had continued a shorter copy of its disk.
     pub(crate) is_diverged: bool,
+    /// Whether the run is known to have synchronized no more than `logs` name. Without that, they are only a lower bound.
+    pub(crate) is_proof: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -56,8 +60,10 @@ pub(crate) struct MarkedLog {
 pub(crate) enum Comparison {
     /// The disk has every batch that the marker names, and no other boot has written it.
     Complete,
-    /// The marker is of another disk, or of a copy that has diverged.
+    /// The marker is of another disk.
     Unrelated,
+    /// The marker is of a copy that shares only earlier boots with the disk. Either may have run last.
+    Forked,
     /// The disk has since been written by a boot that did not take the marker over, as on another host.
     Superseded,
     /// The disk lacks batches that the marker names.
@@ -80,9 +86,9 @@ impl Marker {
         self.compare_disk(logs) != Comparison::Unrelated
     }
 
-    /// Returns whether `logs` have every batch that this marker names.
-    pub fn is_complete(&self, logs: &[RestoredLog]) -> bool {
-        self.compare_disk(logs) == Comparison::Complete
+    /// Notes that the server may have synchronized more than this marker names. It can then only expose an old disk.
+    pub fn revoke_proof(&mut self) {
+        self.is_proof = false;
     }
 
     /// A log that only one side has belongs to an added or a removed thread, and says nothing about the other logs.
@@ -90,7 +96,8 @@ impl Marker {
         let iter_pairs = || logs.iter().filter_map(|log| Some((self.find_log(log.id)?, log)));
         // An empty log would match the marker of every new server on the host.
         if !iter_pairs().any(|(marked, log)| marked.lists_last_boot(log) || marked.is_superseded(log)) {
-            return Comparison::Unrelated;
+            let has_shared_boot = iter_pairs().any(|(marked, log)| marked.shares_boot(log));
+            return if has_shared_boot { Comparison::Forked } else { Comparison::Unrelated };
         }
         match iter_pairs().map(|(marked, log)| marked.compare_log(log)).max().unwrap_or(Comparison::Unrelated) {
             Comparison::Incomplete => {
@@ -115,7 +122,7 @@ impl MarkedLog {
             Some(marked) => {
                 let unwritten_count = usize::from(marked.boot_ids.last() != log.boot_ids.last());
                 let durable_ids = &marked.boot_ids[..marked.boot_ids.len() - unwritten_count];
-                (durable_ids.to_vec(), marked.verified_boot_count - unwritten_count)
+                (durable_ids.to_vec(), marked.verified_boot_count.saturating_sub(unwritten_count))
             }
             None => (log.boot_ids.clone(), 0),
         };
@@ -136,6 +143,13 @@ impl MarkedLog {
 
     fn lists_last_boot(&self, log: &RestoredLog) -> bool {
         log.boot_ids.last().is_some_and(|boot_id| self.boot_ids.contains(boot_id))
+    }
+
+    /// Both lists lose their oldest boots first, so they overlap only if one has the first boot of the other.
+    fn shares_boot(&self, log: &RestoredLog) -> bool {
+        let has_first_boot =
+            |ids: &[BootId], other_ids: &[BootId]| other_ids.first().is_some_and(|id| ids.contains(id));
+        has_first_boot(&self.boot_ids, &log.boot_ids) || has_first_boot(&log.boot_ids, &self.boot_ids)
     }
 
     fn is_superseded(&self, log: &RestoredLog) -> bool {

@@ -23,10 +23,14 @@ pub struct DiskProof {
     /// Whether the first of those boots found that the server had meanwhile run on a shorter copy of the disk. The disk
     /// then counts as a log only for the boots that it lists.
     pub is_diverged: bool,
+    /// If the disk is that of an earlier run which began outdated: how many of the log's newest boots came after that loss,
+    /// including the current one.
+    pub boot_count_since_loss: Option<usize>,
 }
 
 impl DiskProof {
-    pub const UNVERIFIED: Self = Self { verified_boot_count: 1, is_outdated: false, is_diverged: false };
+    pub const UNVERIFIED: Self =
+        Self { verified_boot_count: 1, is_outdated: false, is_diverged: false, boot_count_since_loss: None };
 }
 
 #[derive(Debug)]
@@ -45,25 +49,40 @@ pub fn start_boot(markers: &[Marker], logs: &[RestoredLog]) -> BootStart {
     let comparisons = Vec::from_iter(markers.iter().map(|marker| marker.compare_disk(logs)));
     let find_index = |expected| comparisons.iter().position(|comparison| *comparison == expected);
     let complete_index = find_index(Comparison::Complete);
-    let is_match = |found: &&Comparison| !matches!(found, Comparison::Unrelated | Comparison::Superseded);
-    let lacks_boot_list = logs.iter().any(|log| log.boot_ids.is_empty() && log.last_sequence > 0);
+    let was_diverged = complete_index.is_some_and(|index| markers[index].is_diverged);
+    // A fork's marker stays on the host, so it counts only until a run has begun beside it.
+    let is_fork_known = was_diverged || complete_index.is_some_and(|index| markers[index].is_outdated);
+    let is_match = |found: &&Comparison| match found {
+        Comparison::Unrelated | Comparison::Superseded => false,
+        Comparison::Forked => !is_fork_known,
+        Comparison::Complete | Comparison::Incomplete | Comparison::Diverged => true,
+    };
+    let is_damaged = logs.iter().any(|log| log.is_corrupt || (log.boot_ids.is_empty() && log.last_sequence > 0));
     let (verdict, is_outdated) = match (complete_index, comparisons.iter().filter(is_match).count()) {
-        (Some(index), 1) => (Verdict::Verified, markers[index].is_outdated),
+        (Some(index), 1) if markers[index].is_proof => (Verdict::Verified, markers[index].is_outdated),
+        _ if is_damaged => (Verdict::Outdated, true),
+        (Some(_), 1) => (Verdict::Unverified, false),
         // Another run has continued from a copy of this disk, and may have acknowledged writes.
         (Some(index), _) => (Verdict::Unverified, markers[index].is_outdated),
-        (None, _) if lacks_boot_list || comparisons.contains(&Comparison::Incomplete) => (Verdict::Outdated, true),
+        (None, _) if comparisons.contains(&Comparison::Incomplete) => (Verdict::Outdated, true),
         (None, _) => (Verdict::Unverified, false),
     };
-    let is_diverged =
-        comparisons.contains(&Comparison::Diverged) || complete_index.is_some_and(|index| markers[index].is_diverged);
+    let is_diverged = was_diverged
+        || comparisons.iter().filter(is_match).any(|found| matches!(found, Comparison::Diverged | Comparison::Forked));
     let predecessor = complete_index.filter(|_| verdict == Verdict::Verified).map(|index| &markers[index]);
     let mark_log = |log: &RestoredLog| MarkedLog::new(log, predecessor.and_then(|marker| marker.find_log(log.id)));
-    let marker = Marker { logs: logs.iter().map(mark_log).collect(), is_outdated, is_diverged };
-    let get_proof =
-        |log: &MarkedLog| DiskProof { verified_boot_count: log.verified_boot_count, is_outdated, is_diverged };
+    let marker = Marker { logs: logs.iter().map(mark_log).collect(), is_outdated, is_diverged, is_proof: true };
+    let outdated_run =
+        complete_index.map(|index| &markers[index]).filter(|earlier| earlier.is_outdated && !is_outdated);
+    let get_proof = |(log, marked): (&RestoredLog, &MarkedLog)| DiskProof {
+        verified_boot_count: marked.verified_boot_count,
+        is_outdated,
+        is_diverged,
+        boot_count_since_loss: outdated_run.map(|run| MarkedLog::new(log, run.find_log(log.id)).verified_boot_count),
+    };
     BootStart {
         verdict,
-        proofs: marker.logs.iter().map(get_proof).collect(),
+        proofs: logs.iter().zip(&marker.logs).map(get_proof).collect(),
         marker,
         replaced_index: complete_index.or(find_index(Comparison::Superseded)),
     }

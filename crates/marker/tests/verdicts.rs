@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use framelog_marker::{DiskProof, HostMemory, LogId, Marker, RestoredLog, start_boot};
+use framelog_marker::{DiskProof, HostMemory, LogId, Marker, RestoredLog, Verdict, start_boot};
 use framelog_protocol::BootId;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -42,6 +42,7 @@ impl Server {
                 new_boot_id: BootId(self.boot_count),
                 first_sequence: self.disk.deleted_counts[index] + 1,
                 last_sequence: self.disk.writers[index].len() as u64,
+                is_corrupt: false,
             }
         };
         (0..log_count).map(restore_log).collect()
@@ -170,6 +171,24 @@ fn the_newest_disk_counts_as_a_log_again_after_a_run_on_its_backup() {
 }
 
 #[test]
+fn the_newest_disk_has_diverged_after_a_run_on_a_backup_of_an_earlier_boot() {
+    for has_rebooted in [false, true] {
+        let mut server = Server::create(0);
+        let backup = server.disk.clone();
+        server.restart_and_sync();
+        if has_rebooted {
+            server.memory = HostMemory::default();
+        }
+        let newest_disk = std::mem::replace(&mut server.disk, backup);
+        let proofs = [(); 2].map(|()| server.restart_and_sync());
+        assert_eq!(proofs[1], DiskProof { verified_boot_count: 2, ..proofs[0] });
+        server.disk = newest_disk;
+        let expected = [DIVERGED, DiskProof { verified_boot_count: 2, ..DIVERGED }];
+        assert_eq!([(); 2].map(|()| server.restart_and_sync()), expected, "has_rebooted = {has_rebooted}");
+    }
+}
+
+#[test]
 fn servers_with_equal_ids_share_a_host() {
     let mut first = Server::create(0);
     let mut second = Server { memory: first.memory, boot_count: 100, ..Server::default() };
@@ -186,16 +205,62 @@ fn only_an_added_or_returning_log_is_unverified() {
     assert_eq!(server.restart(3), [3, 1, 1].map(create_verified_proof));
 }
 
+const WRITE_TIME_US: u64 = 1_800_000_000_000_000;
+
 #[test]
-fn a_marker_decodes_only_whole_and_with_its_binding() {
+fn a_marker_decodes_only_whole() {
     let mut marker = start_boot(&[], &Server::create(0).restore_logs(3)).marker;
-    let (mut bytes, mut progress) = (marker.encode(b"here"), Vec::new());
+    let (mut bytes, mut progress) = (marker.encode(b"here", 0), Vec::new());
     marker.record_sync(LogId(1), 9, 4);
-    marker.encode_progress(&mut progress);
+    marker.encode_progress(WRITE_TIME_US, &mut progress);
     bytes[..progress.len()].copy_from_slice(&progress);
-    assert_eq!(Marker::decode(&bytes, b"here"), Ok(marker));
-    assert!(Marker::decode(&bytes, b"elsewhere").is_err());
-    assert!((0..bytes.len()).all(|length| Marker::decode(&bytes[..length], b"here").is_err()));
+    assert_eq!(Marker::decode(&bytes, b"here", WRITE_TIME_US), Ok(marker));
+    assert!((0..bytes.len()).all(|length| Marker::decode(&bytes[..length], b"here", WRITE_TIME_US).is_err()));
+}
+
+#[test]
+fn a_marker_with_another_binding_or_change_time_exposes_an_old_disk_but_verifies_none() {
+    let mut server = Server::create(0);
+    let old_logs = server.restore_logs(2);
+    server.sync_batch(0, 0);
+    let bytes = server.memory.get_current_marker().encode(b"here", WRITE_TIME_US);
+    for (binding, change_time_us, expected) in [
+        ("here", WRITE_TIME_US + 1000, Verdict::Verified),
+        ("here", WRITE_TIME_US - 10_000, Verdict::Verified),
+        ("elsewhere", WRITE_TIME_US, Verdict::Unverified),
+        ("here", WRITE_TIME_US + 200_000, Verdict::Unverified),
+        ("here", WRITE_TIME_US - 3_000_000, Verdict::Unverified),
+    ] {
+        let markers = [Marker::decode(&bytes, binding.as_bytes(), change_time_us).unwrap()];
+        assert_eq!(start_boot(&markers, &server.restore_logs(2)).verdict, expected, "{binding}, {change_time_us}");
+        assert_eq!(start_boot(&markers, &old_logs).verdict, Verdict::Outdated);
+    }
+}
+
+/// This crate in format version 1 has encoded the file, in the second boot of a run that began on a backup.
+#[test]
+fn a_marker_of_version_1_exposes_an_old_disk_and_passes_on_its_loss() {
+    let markers = [Marker::decode(include_bytes!("fixtures/version-1.marker"), b"", 0).unwrap()];
+    let start_on_log = |last_sequence| {
+        let (boot_ids, new_boot_id) = (Vec::from([11, 12, 13].map(BootId)), BootId(1));
+        let log =
+            RestoredLog { id: LogId(0), boot_ids, new_boot_id, first_sequence: 1, last_sequence, is_corrupt: false };
+        start_boot(&markers, &[log]).proofs[0]
+    };
+    assert_eq!(start_on_log(30), DiskProof { boot_count_since_loss: Some(3), ..DiskProof::UNVERIFIED });
+    assert_eq!(start_on_log(29), OUTDATED);
+}
+
+#[test]
+fn a_corrupt_log_is_outdated_unless_a_marker_proves_that_it_has_every_synced_batch() {
+    let mut server = Server::create(0);
+    let mut logs = server.restore_logs(2);
+    logs[1].is_corrupt = true;
+    let mut markers = [server.memory.get_current_marker().clone()];
+    assert_eq!(start_boot(&markers, &logs).verdict, Verdict::Verified);
+    markers[0].revoke_proof();
+    assert_eq!(start_boot(&markers, &logs).proofs, [OUTDATED; 2]);
+    assert_eq!(start_boot(&[], &logs).proofs, [OUTDATED; 2]);
 }
 
 /// Disks are copied, restored and moved between two hosts. Whatever a boot acknowledged is recorded outside them.

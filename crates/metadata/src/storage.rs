@@ -94,7 +94,13 @@ impl StoredState {
     pub fn describe_log(&self, new_boot_id: BootId) -> RestoredLog {
         let boot_ids = self.identity.as_ref().map(|identity| identity.boot_ids.clone()).unwrap_or_default();
         let (first_sequence, last_sequence) = (self.first_sequence.unwrap_or(1), self.last_sequence);
-        RestoredLog { id: LOG_ID, boot_ids, new_boot_id, first_sequence, last_sequence }
+        RestoredLog { id: LOG_ID, boot_ids, new_boot_id, first_sequence, last_sequence, is_corrupt: false }
+    }
+
+    /// Notes that batches after the restored ones are corrupt. That says nothing about the rooms' logs, so it is no matter for
+    /// the marker. A run that the marker verifies stays a voter.
+    pub fn record_corruption(&mut self) {
+        self.identity.iter_mut().for_each(|identity| identity.is_outdated = true);
     }
 
     fn restore_record(&mut self, record: Record) -> Result<(), RestoreError> {

@@ -6,7 +6,7 @@
 use std::collections::{BTreeSet, VecDeque};
 
 use framelog_marker::{DiskProof, LogId, RestoredLog};
-use framelog_protocol::{BootId, DecodeError, MemberId, Reader, RoomId};
+use framelog_protocol::{BootId, DecodeError, MemberId, Reader, RoomId, Writer};
 use framelog_replication::{DISK_BOOT_COUNT, DeletionWatermark, is_entries_record};
 
 use crate::wal_format::{BatchCodec, ShortIdProof};
@@ -15,6 +15,8 @@ use crate::wal_format::{BatchCodec, ShortIdProof};
 pub(crate) const BOOT_LIST_ID: RoomId = RoomId(u64::MAX);
 /// The record under this id holds the deletion watermark. It follows each boot list, except in a WAL that predates it.
 const DELETION_WATERMARK_ID: RoomId = RoomId(u64::MAX - 1);
+/// The record under this id holds `WalBatches::incomplete_boot_count`. It follows each boot list of a disk that has one.
+const DISK_DAMAGE_ID: RoomId = RoomId(u64::MAX - 2);
 /// A disk that falls this far behind has failed.
 const MAX_BATCH_BYTES: usize = 48 << 20;
 /// The WAL may hold this many times the rooms' state. Rewriting then at most doubles the bytes written.
@@ -27,7 +29,7 @@ const SHORT_ID_LIFETIME_BATCH_COUNT: u64 = 1024;
 
 /// Returns whether the records under `id` are a room's, and not the node's own.
 pub(crate) fn is_room_id(id: RoomId) -> bool {
-    id != BOOT_LIST_ID && id != DELETION_WATERMARK_ID
+    ![BOOT_LIST_ID, DELETION_WATERMARK_ID, DISK_DAMAGE_ID].contains(&id)
 }
 
 #[derive(Debug)]
@@ -48,6 +50,9 @@ pub struct WalBatches {
     /// The release sequence that the other threads of the server wait for.
     requested_release_sequence: u64,
     boot_ids: Vec<BootId>,
+    /// Set for good once a boot has found the disk outdated or diverged, so that a lost marker does not clear it: how many of
+    /// the oldest `boot_ids` have synchronized batches that the disk may lack.
+    incomplete_boot_count: Option<u32>,
     proof: DiskProof,
     first_restored_sequence: Option<u64>,
     /// The batch with the newest copy of `boot_ids`, once that includes the current boot.
@@ -73,6 +78,7 @@ impl Default for WalBatches {
             release_sequence: 0,
             requested_release_sequence: 0,
             boot_ids: Vec::new(),
+            incomplete_boot_count: None,
             proof: DiskProof::UNVERIFIED,
             first_restored_sequence: None,
             boot_list_sequence: None,
@@ -107,6 +113,7 @@ impl WalBatches {
                 Ok(DELETION_WATERMARK_ID) => {
                     self.deletion_watermark = DeletionWatermark::decode_optional(&mut Reader::new(record))?
                 }
+                Ok(DISK_DAMAGE_ID) => self.incomplete_boot_count = Some(Reader::new(record).read_u32()?),
                 Ok(room_id) => restore_record(room_id, record)?,
                 // The record precedes its room's base, so a later snapshot repeats it.
                 Err(_) => {}
@@ -123,6 +130,7 @@ impl WalBatches {
             new_boot_id: local_id.boot_id,
             first_sequence: self.first_restored_sequence.unwrap_or(1),
             last_sequence: self.synced_sequence,
+            is_corrupt: false,
         }
     }
 
@@ -131,9 +139,11 @@ impl WalBatches {
         self.proof = proof;
     }
 
-    /// Returns what the host's marker shows about the newest of [`Self::get_boot_ids`].
+    /// Returns what is known about the newest of [`Self::get_boot_ids`]. A disk that was ever damaged stays diverged: it
+    /// counts as a log only for those boots.
     pub fn get_proof(&self) -> DiskProof {
-        DiskProof { verified_boot_count: self.proof.verified_boot_count.min(self.boot_ids.len()), ..self.proof }
+        let verified_boot_count = self.proof.verified_boot_count.min(self.get_boot_ids().len());
+        DiskProof { verified_boot_count, is_diverged: self.incomplete_boot_count.is_some(), ..self.proof }
     }
 
     #[inline]
@@ -145,8 +155,13 @@ impl WalBatches {
     pub fn start(&mut self, boot_id: BootId) {
         self.codec.clear();
         self.boot_ids.push(boot_id);
-        let retained_count = DISK_BOOT_COUNT.max(self.proof.verified_boot_count);
-        self.boot_ids.drain(..self.boot_ids.len().saturating_sub(retained_count));
+        let DiskProof { verified_boot_count, is_outdated, is_diverged, boot_count_since_loss } = self.proof;
+        let complete_count = is_outdated.then_some(verified_boot_count).or(boot_count_since_loss);
+        let found_count = complete_count.map(|count| self.boot_ids.len().saturating_sub(count) as u32);
+        let dropped_count = self.boot_ids.len().saturating_sub(DISK_BOOT_COUNT.max(verified_boot_count));
+        self.boot_ids.drain(..dropped_count);
+        self.incomplete_boot_count = (self.incomplete_boot_count.max(found_count).or(is_diverged.then_some(0)))
+            .map(|count| count.saturating_sub(dropped_count as u32));
         self.boot_sequence = self.open_sequence;
         self.write_boot_list();
     }
@@ -164,11 +179,16 @@ impl WalBatches {
         DeletionWatermark::encode_optional(self.deletion_watermark, &mut record);
         self.write_record(DELETION_WATERMARK_ID, &record);
         self.has_unwritten_watermark = false;
+        if let Some(count) = self.incomplete_boot_count {
+            record.clear();
+            record.write_u32(count);
+            self.write_record(DISK_DAMAGE_ID, &record);
+        }
     }
 
-    /// Returns the newest boots that have used this WAL, oldest first.
+    /// Returns the newest boots that have used this WAL, oldest first, without those whose batches it is known to lack.
     pub fn get_boot_ids(&self) -> &[BootId] {
-        &self.boot_ids
+        self.boot_ids.get(self.incomplete_boot_count.unwrap_or(0) as usize..).unwrap_or_default()
     }
 
     /// Returns the bytes of all closed batches.
@@ -309,6 +329,38 @@ mod tests {
         let sequence = wal.poll_batch(&mut batch).unwrap();
         restored.restore_batch(sequence, &batch, |_, _| unreachable!()).unwrap();
         restored.get_deletion_watermark().map(|watermark| (watermark.boot_id.0, watermark.logical_time))
+    }
+
+    /// Starts boot `boot_id` with `proof` on the next batch of `wal`. Returns whether the disk is diverged, and its boots.
+    fn restart_wal(wal: &mut WalBatches, boot_id: u64, proof: DiskProof) -> (bool, Vec<u64>) {
+        let (mut batch, mut restored) = (Vec::new(), WalBatches::default());
+        if let Some(sequence) = wal.poll_batch(&mut batch) {
+            restored.restore_batch(sequence, &batch, |_, _| unreachable!()).unwrap();
+        }
+        restored.set_proof(proof);
+        restored.start(BootId(boot_id));
+        *wal = restored;
+        (wal.get_proof().is_diverged, wal.get_boot_ids().iter().map(|boot_id| boot_id.0).collect())
+    }
+
+    #[test]
+    fn a_disk_stays_incomplete_for_the_boots_before_its_loss_without_any_marker() {
+        let unverified = DiskProof::UNVERIFIED;
+        for (proof, first_complete_boot) in [
+            (DiskProof { is_outdated: true, ..unverified }, 3),
+            (DiskProof { is_outdated: true, verified_boot_count: 2, ..unverified }, 2),
+            (DiskProof { boot_count_since_loss: Some(2), ..unverified }, 2),
+            (DiskProof { is_diverged: true, ..unverified }, 1),
+        ] {
+            let mut wal = WalBatches::default();
+            restart_wal(&mut wal, 1, unverified);
+            assert_eq!(restart_wal(&mut wal, 2, unverified), (false, vec![1, 2]));
+            restart_wal(&mut wal, 3, proof);
+            for boot_id in 4..300_u64 {
+                let first_boot = (boot_id + 1).saturating_sub(DISK_BOOT_COUNT as u64).max(first_complete_boot);
+                assert_eq!(restart_wal(&mut wal, boot_id, unverified), (true, Vec::from_iter(first_boot..=boot_id)));
+            }
+        }
     }
 
     #[test]

@@ -23,7 +23,10 @@ use framelog_protocol::{BootId, ServerId};
 use framelog_wal::Quarantine;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW};
 use serde::{Deserialize, Serialize};
+
+use crate::marker_file::identify_inode;
 
 /// Version 1 has no history files, checkpoints in the WAL or archive packs, and a WAL in each `wal/THREAD/`.
 const LAYOUT_VERSION: u32 = 2;
@@ -103,6 +106,18 @@ impl DataDirectory {
         let (current, locked) = (self.path.metadata().with_context(describe_failure)?, self.lock.metadata()?);
         ensure!((current.dev(), current.ino()) == (locked.dev(), locked.ino()), describe_failure());
         self.file_system.get_disk_space(&self.path).with_context(describe_failure)
+    }
+
+    /// Returns what differs for a copy of this directory that was made or restored file by file. It also renews the modification
+    /// time of `identity.toml`, so that a tool which restores only changed files, like `rsync`, replaces that one too.
+    pub fn claim_identity(&self) -> Result<Vec<u8>> {
+        let path = self.path.join("identity.toml");
+        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
+        let times = Timestamps { last_access: now, last_modification: now };
+        if let Err(error) = rustix::fs::utimensat(CWD, &path, &times, AtFlags::empty()) {
+            tracing::warn!(%error, "cannot set the modification time of {}", path.display());
+        }
+        Ok(identify_inode(&path.metadata().with_context(|| format!("cannot read {}", path.display()))?))
     }
 
     pub fn get_file_system(&self) -> Arc<dyn FileSystem> {

@@ -1,4 +1,4 @@
-//! Checks once a second that the data directory is still there, and how much space its disk has.
+//! Checks once a second that the data directory and the marker are still there, and how much space the disk has.
 
 use std::convert::Infallible;
 use std::sync::Arc;
@@ -7,6 +7,7 @@ use std::time::Duration;
 use anyhow::Result;
 use tokio::task::spawn_blocking;
 
+use crate::marker_file::MarkerDirectory;
 use crate::startup::ServerContext;
 use crate::thread_handle::{Command, ThreadHandle};
 
@@ -17,7 +18,13 @@ pub(crate) async fn monitor_disk(context: &Arc<ServerContext>, threads: &[Thread
     let mut reported_state = (false, true);
     loop {
         let task_context = context.clone();
-        let space = spawn_blocking(move || task_context.data_directory.check_and_measure_space()).await??;
+        let check_files = move || {
+            if let Some(has_marker) = task_context.marker_directory.as_ref().and_then(MarkerDirectory::repair_marker) {
+                task_context.disk_metrics.has_marker.set(has_marker.into());
+            }
+            task_context.data_directory.check_and_measure_space()
+        };
+        let space = spawn_blocking(check_files).await??;
         context.disk_metrics.available_bytes.set(space.available_bytes as i64);
         context.disk_metrics.size_bytes.set(space.total_bytes as i64);
         let (available_bytes, can_take_rooms) = (space.available_bytes, space.can_take_rooms());

@@ -1,13 +1,14 @@
 //! The files on `tmpfs` that hold this host's markers. `framelog_marker` has their rules and their format.
 //!
 //! The directory may be shared with other users and other clusters. So a file has a random name, only its owner can
-//! open it, and the files of other users are ignored. A running server holds a lock on its file.
+//! open it, and the files of other users are never read. A running server holds a lock on its file.
 
-use std::fs::{self, DirBuilder, File};
-use std::io::{self, Read};
+use std::fs::{self, DirBuilder, File, Metadata};
+use std::io::{self, Read, Seek};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::OnceLock;
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
+use std::time::UNIX_EPOCH;
 
 use anyhow::{Context, Result, ensure};
 use framelog_fs::ignore_not_found;
@@ -17,30 +18,34 @@ use rand::{TryRngCore, rngs::OsRng};
 use rustix::fs::{FsWord, OFlags};
 
 const DEFAULT_DIRECTORY: &str = "/dev/shm";
-const KERNEL_BOOT_ID_PATH: &str = "/proc/sys/kernel/random/boot_id";
 const TMPFS_MAGIC: FsWord = 0x0102_1994;
 /// Nothing shows that a disk is gone for good, so each server id keeps this many of its most recently written markers.
 const MAX_MARKER_COUNT: usize = 256;
 
 type LockedFile = (File, PathBuf);
+/// The writers of both WALs update it, and the disk monitor repairs it.
+pub(crate) type SharedMarkerFile = Arc<Mutex<MarkerFile>>;
 
 /// The markers of one server id.
 #[derive(Debug)]
 pub(crate) struct MarkerDirectory {
     path: PathBuf,
     name_prefix: String,
-    /// Empty if `/proc` is hidden. A reboot empties `tmpfs` in any case.
-    kernel_boot_id: Vec<u8>,
     /// The marker of this process.
-    current_path: OnceLock<PathBuf>,
+    current_marker: OnceLock<SharedMarkerFile>,
 }
 
 /// A marker with its open file.
 #[derive(Debug)]
 pub(crate) struct MarkerFile {
     marker: Marker,
-    file: File,
-    path: PathBuf,
+    /// See [`DataDirectory::claim_identity`](crate::data_directory::DataDirectory::claim_identity).
+    disk_identity: Vec<u8>,
+    /// `None` while no file can be stored.
+    locked_file: Option<LockedFile>,
+    byte_count: u64,
+    /// Set once the marker must never be stored again.
+    is_removed: bool,
     buffer: Vec<u8>,
 }
 
@@ -52,8 +57,7 @@ impl MarkerDirectory {
             Ok(()) => Ok(Some(Self {
                 path: path.to_owned(),
                 name_prefix: format!("framelog-marker-{}-", server_id.0),
-                kernel_boot_id: fs::read(KERNEL_BOOT_ID_PATH).unwrap_or_default(),
-                current_path: OnceLock::new(),
+                current_marker: OnceLock::new(),
             })),
             Err(error) if configured_path.is_some() => Err(error),
             Err(error) => {
@@ -63,98 +67,145 @@ impl MarkerDirectory {
         }
     }
 
-    /// Stores the marker of the boot that has restored `logs`, and returns the proof for each of them.
-    pub fn start_boot(&self, logs: &[RestoredLog]) -> Result<(Option<MarkerFile>, Vec<DiskProof>)> {
-        let (markers, mut files): (Vec<_>, Vec<_>) = self.lock_related_markers(logs)?.into_iter().unzip();
+    /// Stores the marker of the boot that has restored `logs`, if it can, and returns the proof for each of them.
+    pub fn start_boot(&self, logs: &[RestoredLog], disk_identity: Vec<u8>) -> (SharedMarkerFile, Vec<DiskProof>) {
+        let (markers, mut files): (Vec<_>, Vec<_>) =
+            self.lock_related_markers(logs, &disk_identity).into_iter().unzip();
         let BootStart { verdict, mut proofs, marker, replaced_index } = start_boot(&markers, logs);
         log_verdict(verdict);
-        let replaced_file = replaced_index.and_then(|index| files.swap_remove(index));
-        let replaced_path = replaced_file.as_ref().map(|(_, path)| path.clone());
-        match self.store_marker(marker, replaced_file) {
-            Ok(marker_file) => {
-                self.current_path.get_or_init(|| marker_file.path.clone());
-                Ok((Some(marker_file), proofs))
-            }
-            // Without its marker, the next start would take this disk for a log.
-            Err(error) if proofs.iter().any(|proof| proof.is_outdated) => {
-                Err(error
-                    .context(format!("the disk is outdated, and no marker can be stored in {}", self.path.display())))
-            }
-            Err(error) => {
-                replaced_path.as_deref().map_or(Ok(()), remove_marker)?;
-                warn_of_missing_marker(&error.context(format!("cannot store a marker in {}", self.path.display())));
-                proofs.iter_mut().for_each(|proof| proof.verified_boot_count = 1);
-                Ok((None, proofs))
-            }
+        let mut marker_file = MarkerFile {
+            marker,
+            disk_identity,
+            locked_file: None,
+            byte_count: 0,
+            is_removed: false,
+            buffer: Vec::new(),
+        };
+        if let Err(error) =
+            self.store_marker(&mut marker_file, replaced_index.and_then(|index| files.swap_remove(index)))
+        {
+            warn_of_missing_marker(&error);
+            proofs.iter_mut().for_each(|proof| proof.verified_boot_count = 1);
         }
+        let marker_file = Arc::new(Mutex::new(marker_file));
+        self.current_marker.get_or_init(|| marker_file.clone());
+        (marker_file, proofs)
     }
 
-    /// Deletes the marker of this process, which proves nothing once the host's memory has been restored.
+    /// Stores the marker of this process again if another program has deleted or changed it, or if storing it has failed.
+    /// Returns whether it is stored, or `None` before [`Self::start_boot`].
+    pub fn repair_marker(&self) -> Option<bool> {
+        let mut marker_file = self.lock_current_marker()?;
+        // The write gives a file whose owner or mode has changed the time of a write again.
+        if marker_file.is_removed || (marker_file.is_file_intact() && marker_file.update_marker(|_| ()).is_ok()) {
+            return Some(marker_file.is_stored());
+        }
+        let was_stored = marker_file.is_stored();
+        match marker_file.remove_file().and_then(|()| self.store_marker(&mut marker_file, None)) {
+            Ok(()) if was_stored => tracing::warn!(
+                "another program has deleted or changed the marker in {}, so it is stored again. If that happens while \
+                 this server is stopped, its restart counts like a reboot of its host",
+                self.path.display()
+            ),
+            Ok(()) => tracing::info!("stored a marker in {}", self.path.display()),
+            Err(error) if was_stored => warn_of_missing_marker(&error),
+            Err(_) => {}
+        }
+        Some(marker_file.is_stored())
+    }
+
+    /// Deletes the marker of this process for good. It proves nothing once the host's memory has been restored.
     pub fn remove_current_marker(&self) -> Result<()> {
-        self.current_path.get().map_or(Ok(()), |path| remove_marker(path))
+        let Some(mut marker_file) = self.lock_current_marker() else { return Ok(()) };
+        marker_file.is_removed = true;
+        marker_file.remove_file()
+    }
+
+    fn lock_current_marker(&self) -> Option<MutexGuard<'_, MarkerFile>> {
+        Some(self.current_marker.get()?.lock().expect("no writer panics with the lock"))
     }
 
     /// Returns the markers that concern `logs`, each with its locked file unless a running server has that lock.
     /// It also deletes the markers beyond [`MAX_MARKER_COUNT`].
-    fn lock_related_markers(&self, logs: &[RestoredLog]) -> Result<Vec<(Marker, Option<LockedFile>)>> {
-        let mut markers = Vec::new();
-        let paths = self.list_markers().with_context(|| format!("cannot list {}", self.path.display()))?;
-        for (index, path) in paths.into_iter().enumerate() {
-            let Some(file) = open_own_file(&path).with_context(|| format!("cannot open {}", path.display()))? else {
-                continue;
+    fn lock_related_markers(&self, logs: &[RestoredLog], disk_identity: &[u8]) -> Vec<(Marker, Option<LockedFile>)> {
+        let paths = self.list_markers().unwrap_or_else(|error| {
+            tracing::warn!(%error, "cannot list the markers in {}", self.path.display());
+            Vec::new()
+        });
+        let (mut markers, mut own_count, mut unreadable_path) = (Vec::new(), 0, None);
+        for path in paths {
+            let file = match open_own_file(&path) {
+                Ok(file) => file,
+                Err(error) => {
+                    unreadable_path = unreadable_path.or((error.kind() != io::ErrorKind::NotFound).then_some(path));
+                    continue;
+                }
             };
-            if self.read_marker(&file).is_some_and(|marker| marker.is_related(logs)) {
+            own_count += 1;
+            if read_marker(&file, disk_identity).is_some_and(|marker| marker.is_related(logs)) {
                 let is_locked = file.try_lock().is_ok();
-                // A running server is about to write more than a copy of its disk has.
-                let marker = self.read_marker(&file).filter(|marker| is_locked || !marker.is_complete(logs));
-                markers.extend(marker.map(|marker| (marker, is_locked.then_some((file, path)))));
-            } else if index + 1 >= MAX_MARKER_COUNT && file.try_lock().is_ok() {
-                remove_marker(&path)?;
+                let Some(mut marker) = read_marker(&file, disk_identity) else { continue };
+                // A running server is about to write more, and a later run as another user may have done so.
+                if !is_locked || unreadable_path.is_some() {
+                    marker.revoke_proof();
+                }
+                if let Some(path) = &unreadable_path {
+                    tracing::warn!(
+                        "cannot read {}, which may be the marker of a later run on this disk",
+                        path.display()
+                    );
+                }
+                markers.push((marker, is_locked.then_some((file, path))));
+            } else if own_count >= MAX_MARKER_COUNT && file.try_lock().is_ok() {
+                // It is only in the way, and the next start tries again.
+                _ = fs::remove_file(&path);
             }
         }
-        Ok(markers)
+        markers
     }
 
-    /// Returns this user's regular files with the name of a marker, the most recently written first.
+    /// Returns the regular files with the name of a marker, the most recently written first.
     fn list_markers(&self) -> io::Result<Vec<PathBuf>> {
         let mut entries = Vec::new();
         for entry in fs::read_dir(&self.path)? {
             let entry = entry?;
-            if entry.file_name().as_encoded_bytes().starts_with(self.name_prefix.as_bytes())
-                && let Some(metadata) = ignore_not_found(entry.metadata())?.filter(is_own_file)
-            {
-                entries.push((metadata.modified()?, entry.path()));
+            if entry.file_name().as_encoded_bytes().starts_with(self.name_prefix.as_bytes()) {
+                match ignore_not_found(entry.metadata()) {
+                    Ok(Some(metadata)) if metadata.is_file() => {
+                        entries.push((metadata.mtime(), metadata.mtime_nsec(), entry.path()))
+                    }
+                    Ok(_) => {}
+                    // A security label can hide even its times.
+                    Err(_) => entries.push((i64::MAX, 0, entry.path())),
+                }
             }
         }
         entries.sort_unstable();
-        Ok(entries.into_iter().rev().map(|(_, path)| path).collect())
+        Ok(entries.into_iter().rev().map(|(.., path)| path).collect())
     }
 
-    /// Returns what no copy of `file` has, whether a backup or another host makes it.
-    fn get_binding(&self, file: &File) -> io::Result<Vec<u8>> {
-        Ok([&self.kernel_boot_id[..], &file.metadata()?.ino().to_le_bytes()].concat())
-    }
-
-    fn read_marker(&self, mut file: &File) -> Option<Marker> {
-        let mut bytes = Vec::new();
-        io::Seek::rewind(&mut file).and_then(|()| file.read_to_end(&mut bytes)).ok()?;
-        Marker::decode(&bytes, &self.get_binding(file).ok()?).ok()
-    }
-
-    fn store_marker(&self, marker: Marker, replaced_file: Option<LockedFile>) -> Result<MarkerFile> {
-        let (file, path) = match replaced_file {
-            Some(replaced_file) => replaced_file,
-            None => {
-                let path = self.path.join(format!("{}{:016x}", self.name_prefix, OsRng.try_next_u64()?));
-                let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
-                file.lock()?;
-                (file, path)
-            }
+    /// Writes all of `marker_file` over `replaced_file`, or into a new file. After an error neither is left.
+    fn store_marker(&self, marker_file: &mut MarkerFile, replaced_file: Option<LockedFile>) -> Result<()> {
+        let write_file = || -> Result<()> {
+            let locked_file = replaced_file.map_or_else(|| self.create_file(), Ok)?;
+            let (file, _) = marker_file.locked_file.insert(locked_file);
+            let binding = get_binding(&file.metadata()?, &marker_file.disk_identity);
+            let bytes = marker_file.marker.encode(&binding, get_unix_time_us());
+            marker_file.byte_count = bytes.len() as u64;
+            file.write_all_at(&bytes, 0)?;
+            Ok(file.set_len(marker_file.byte_count)?)
         };
-        let bytes = marker.encode(&self.get_binding(&file)?);
-        file.write_all_at(&bytes, 0)?;
-        file.set_len(bytes.len() as u64)?;
-        Ok(MarkerFile { marker, file, path, buffer: Vec::new() })
+        write_file()
+            .or_else(|error| marker_file.remove_file().and(Err(error)))
+            .with_context(|| format!("cannot store a marker in {}", self.path.display()))
+    }
+
+    fn create_file(&self) -> Result<LockedFile> {
+        check_directory(&self.path)?;
+        let path = self.path.join(format!("{}{:016x}", self.name_prefix, OsRng.try_next_u64()?));
+        let file = File::options().write(true).create_new(true).mode(0o600).open(&path)?;
+        file.lock()?;
+        Ok((file, path))
     }
 }
 
@@ -162,10 +213,56 @@ impl MarkerFile {
     /// Lets `record_syncs` call [`Marker::record_sync`], and stores the result with one write that needs no new page.
     pub fn update_marker(&mut self, record_syncs: impl FnOnce(&mut Marker)) -> Result<()> {
         record_syncs(&mut self.marker);
+        let Some((file, path)) = &self.locked_file else { return Ok(()) };
         self.buffer.clear();
-        self.marker.encode_progress(&mut self.buffer);
-        self.file.write_all_at(&self.buffer, 0).with_context(|| format!("cannot write {}", self.path.display()))
+        self.marker.encode_progress(get_unix_time_us(), &mut self.buffer);
+        file.write_all_at(&self.buffer, 0).with_context(|| format!("cannot write {}", path.display()))
     }
+
+    pub fn is_stored(&self) -> bool {
+        self.locked_file.is_some()
+    }
+
+    /// Returns whether the next start would find this file, with its whole length.
+    fn is_file_intact(&self) -> bool {
+        let Some((file, path)) = &self.locked_file else { return false };
+        let (Ok(opened), Ok(listed)) = (file.metadata(), path.symlink_metadata()) else { return false };
+        (opened.dev(), opened.ino(), self.byte_count) == (listed.dev(), listed.ino(), listed.len())
+    }
+
+    /// Empties the file, which may have been moved and would go stale, and deletes its name.
+    fn remove_file(&mut self) -> Result<()> {
+        let Some((file, path)) = &self.locked_file else { return Ok(()) };
+        file.set_len(0).with_context(|| format!("cannot truncate {}", path.display()))?;
+        // An empty file is no marker.
+        _ = fs::remove_file(path);
+        self.locked_file = None;
+        Ok(())
+    }
+}
+
+/// Returns the number of an inode and, because numbers are used again, its birth time if the file system has one.
+pub(crate) fn identify_inode(metadata: &Metadata) -> Vec<u8> {
+    let birth_time = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
+    [&metadata.ino().to_le_bytes()[..], &birth_time.as_nanos().to_le_bytes()].concat()
+}
+
+/// Returns what differs for any copy of the file with `metadata`, or of the disk. Each `tmpfs` numbers its inodes from 1.
+fn get_binding(metadata: &Metadata, disk_identity: &[u8]) -> Vec<u8> {
+    [&metadata.dev().to_le_bytes()[..], &identify_inode(metadata), disk_identity].concat()
+}
+
+#[expect(clippy::disallowed_methods, reason = "it is compared only with the time that the kernel gives the same write")]
+fn get_unix_time_us() -> u64 {
+    UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
+}
+
+fn read_marker(mut file: &File, disk_identity: &[u8]) -> Option<Marker> {
+    let mut bytes = Vec::new();
+    file.rewind().and_then(|()| file.read_to_end(&mut bytes)).ok()?;
+    let metadata = file.metadata().ok()?;
+    let change_time_us = (metadata.ctime() * 1_000_000 + metadata.ctime_nsec() / 1000) as u64;
+    Marker::decode(&bytes, &get_binding(&metadata, disk_identity), change_time_us).ok()
 }
 
 /// Creates the directory `path` if needed. A marker on a disk could be restored together with the WAL.
@@ -176,19 +273,13 @@ fn check_directory(path: &Path) -> Result<()> {
     Ok(rustix::fs::access(path, rustix::fs::Access::READ_OK | rustix::fs::Access::WRITE_OK)?)
 }
 
-fn is_own_file(metadata: &fs::Metadata) -> bool {
-    metadata.is_file() && metadata.uid() == rustix::process::geteuid().as_raw()
-}
-
-/// Returns `None` if the file has been deleted or replaced since it was listed.
-fn open_own_file(path: &Path) -> io::Result<Option<File>> {
+/// Fails unless `path` is a regular file of this user.
+fn open_own_file(path: &Path) -> io::Result<File> {
     let flags = (OFlags::NOFOLLOW | OFlags::NONBLOCK).bits() as i32;
-    let file = ignore_not_found(File::options().read(true).write(true).custom_flags(flags).open(path))?;
-    Ok(file.filter(|file| file.metadata().is_ok_and(|metadata| is_own_file(&metadata))))
-}
-
-fn remove_marker(path: &Path) -> Result<()> {
-    ignore_not_found(fs::remove_file(path)).map(drop).with_context(|| format!("cannot delete {}", path.display()))
+    let file = File::options().read(true).write(true).custom_flags(flags).open(path)?;
+    let metadata = file.metadata()?;
+    let is_own_file = metadata.is_file() && metadata.uid() == rustix::process::geteuid().as_raw();
+    if is_own_file { Ok(file) } else { Err(io::ErrorKind::PermissionDenied.into()) }
 }
 
 fn warn_of_missing_marker(error: &anyhow::Error) {
@@ -198,9 +289,12 @@ fn warn_of_missing_marker(error: &anyhow::Error) {
 fn log_verdict(verdict: Verdict) {
     match verdict {
         Verdict::Verified => tracing::info!("the disk is verified: it has every write that its marker names"),
-        Verdict::Unverified => tracing::info!("the disk is unverified: it is new, or its host has rebooted or changed"),
+        Verdict::Unverified => tracing::info!(
+            "the disk is unverified: it is new or a copy, its host has rebooted or changed, or its marker is not as this \
+             release left it"
+        ),
         Verdict::Outdated => tracing::warn!(
-            "the disk is outdated: it lacks writes that this server has acknowledged, as a backup or a copy does. Its \
+            "the disk is outdated: it lacks writes that this server has acknowledged, as a backup or a corrupt WAL does. Its \
              rooms need both other replicas. If a newer disk exists, restart with that one"
         ),
     }

@@ -2,7 +2,7 @@
 
 use std::net::SocketAddr;
 use std::panic::{AssertUnwindSafe, catch_unwind};
-use std::sync::{Arc, Mutex};
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, anyhow, bail};
@@ -214,7 +214,6 @@ fn start_threads(
     let (context, thread_spawner) = (context.clone(), spawner.clone());
     spawner.spawn_thread("wal".into(), move || match replay_wal(&context, replay_senders) {
         Ok(Some(OpenedDisk { wal, registry: opened_registry, marker_file })) => {
-            let marker_file = marker_file.map(|file| Arc::new(Mutex::new(file)));
             registry.start_threads(&thread_spawner, context.clock.clone(), opened_registry, marker_file.clone())?;
             wal_writer.write_batches(wal, marker_file.as_deref())
         }

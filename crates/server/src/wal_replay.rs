@@ -13,7 +13,7 @@ use framelog_wal::{Batch, DEFAULT_SEGMENT_BYTES, OpenError, SharedWal};
 use rand::{TryRngCore, rngs::OsRng};
 
 use crate::full_disk::retry_while_disk_is_full;
-use crate::marker_file::MarkerFile;
+use crate::marker_file::SharedMarkerFile;
 use crate::startup::ServerContext;
 
 /// The batches in one message. A message for each batch would cost a wake-up each.
@@ -66,7 +66,7 @@ pub(crate) fn restore_node(node: &mut Node, messages: Receiver<ReplayMessage>) -
 pub(crate) struct OpenedDisk {
     pub wal: SharedWal,
     pub registry: (RegistryDriver, RegistryWal),
-    pub marker_file: Option<MarkerFile>,
+    pub marker_file: Option<SharedMarkerFile>,
 }
 
 /// Opens both WALs, and sends the batches of each running thread to its element of `threads`. Returns `None` if a thread
@@ -176,16 +176,22 @@ fn replay_room_wal(
     for (thread, restored_logs) in threads.iter().zip(std::iter::repeat_n(log_sender, threads.len())) {
         _ = thread.send(ReplayMessage::End { has_quarantine, restored_logs });
     }
-    Ok((wal, restored_logs.iter().collect()))
+    Ok((wal, restored_logs.iter().map(|log| RestoredLog { is_corrupt: report.is_quarantined, ..log }).collect()))
 }
 
 /// Compares `logs` with the host's markers, and returns the proof for each.
-fn verify_disk(context: &ServerContext, logs: &[RestoredLog]) -> Result<(Option<MarkerFile>, Vec<DiskProof>)> {
+fn verify_disk(context: &ServerContext, logs: &[RestoredLog]) -> Result<(Option<SharedMarkerFile>, Vec<DiskProof>)> {
     let (marker_file, proofs) = match &context.marker_directory {
-        Some(directory) => directory.start_boot(logs)?,
+        Some(directory) => {
+            let (marker_file, proofs) = directory.start_boot(logs, context.data_directory.claim_identity()?);
+            context
+                .disk_metrics
+                .has_marker
+                .set(marker_file.lock().expect("no other thread has it yet").is_stored().into());
+            (Some(marker_file), proofs)
+        }
         None => (None, start_boot(&[], logs).proofs),
     };
-    context.disk_metrics.has_marker.set(marker_file.is_some().into());
     context.disk_metrics.verified_restarts.set(proofs[0].verified_boot_count as i64 - 1);
     context.disk_metrics.is_outdated.set(proofs[0].is_outdated.into());
     Ok((marker_file, proofs))

@@ -77,6 +77,8 @@ fn each_thread_keeps_its_unreleased_durable_batches_through_power_losses() {
             disk.tear_unsynced_writes(&mut random);
             let restored;
             (wal, restored) = open_wal(&disk).unwrap();
+            // A quarantine makes the disk outdated, which a power loss must never do.
+            assert_eq!(Quarantine::new(Arc::new(disk.clone()), "/wal".as_ref()).count_bytes().unwrap(), 0);
             for (index, sequences) in &required {
                 assert!(restored[index].contains(sequences.start()) && restored[index].contains(sequences.end()));
             }

@@ -12,6 +12,8 @@ use crate::node_thread::NodeThread;
 
 pub(crate) struct WalWriter {
     wal: SharedWal,
+    /// Whether the start has found the WAL corrupt.
+    pub is_quarantined: bool,
     /// When the sync in progress completes.
     pub completion_us: Option<u64>,
     is_sync_requested: bool,
@@ -29,7 +31,13 @@ impl WalWriter {
         })
         .unwrap_or_else(|error| panic!("node {node_id} cannot open its WAL: {error}"));
         tracing::info!(?report, "replayed the WAL");
-        Self { wal, completion_us: None, is_sync_requested: false, last_request_us: 0 }
+        Self {
+            wal,
+            is_quarantined: report.is_quarantined,
+            completion_us: None,
+            is_sync_requested: false,
+            last_request_us: 0,
+        }
     }
 
     /// Requests a sync unless the latest request is less than `interval_us` old. Returns whether that wakes the writer.

@@ -4,6 +4,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::time::Duration;
 
 use framelog_client::{Refusal, SessionError, SessionState};
 use framelog_runner::{ApiCallError, ClusterOptions, LocalCluster};
@@ -16,6 +17,7 @@ use crate::whole_matches::WholeMatches;
 const ROOM_COUNT: usize = 3;
 const BACKUP: RestartDisk = RestartDisk { state: DiskState::Snapshot, snapshot_id: 0 };
 const NEWEST_DISK: RestartDisk = RestartDisk { state: DiskState::Snapshot, snapshot_id: 1 };
+const EMPTY: RestartDisk = RestartDisk { state: DiskState::Empty, snapshot_id: 0 };
 const INTACT: RestartDisk = RestartDisk { state: DiskState::Intact, snapshot_id: 0 };
 
 /// Returns three killed servers. Only servers 0 and 1 have the players' last second of frames, and no [`BACKUP`] has
@@ -111,14 +113,62 @@ fn an_old_copy_of_the_directory_under_another_path_changes_no_frame() {
 }
 
 #[test]
-fn a_complete_copy_of_the_directory_under_another_path_recovers_with_one_other_server() {
+fn a_moved_directory_recovers_with_one_other_server() {
     let (mut cluster, matches) = kill_servers_after_backup();
-    cluster.prepare_disk(0, NEWEST_DISK).unwrap();
     move_data_directory(&cluster);
     [0, 2].into_iter().for_each(|index| cluster.start_server(index, INTACT).unwrap());
     matches.set_online(|_| true);
     matches.finish(cluster.get_api_client(2));
     assert_eq!(sum_metric(&cluster, &[0], "framelog_disk_verified_restarts"), 2);
+}
+
+/// The marker cannot tell this copy from a backup that is restored after a run with another marker directory or user.
+#[test]
+fn a_copy_that_matches_its_marker_needs_both_others() {
+    let (mut cluster, matches) = kill_servers_after_backup();
+    cluster.start_server(0, NEWEST_DISK).unwrap();
+    assert_pause_until_all_return(cluster, matches, 0);
+}
+
+#[test]
+fn a_corrupt_wal_is_outdated_after_a_reboot() {
+    let (mut cluster, matches) = kill_servers_after_backup();
+    cluster.power_off_server(0);
+    cluster.prepare_disk(0, INTACT).unwrap();
+    let segment_path = &list_segments(&cluster.get_data_directory(0))[1];
+    let mut bytes = fs::read(segment_path).unwrap();
+    bytes[35] ^= 1;
+    fs::write(segment_path, bytes).unwrap();
+    cluster.start_server(0, INTACT).unwrap();
+    assert_pause_until_all_return(cluster, matches, 1);
+}
+
+#[test]
+fn two_outdated_disks_are_still_no_logs_after_a_reboot() {
+    let (mut cluster, matches) = kill_servers_after_backup();
+    lose_matches(&mut cluster, &matches, [BACKUP, BACKUP, INTACT]);
+    (0..3).for_each(|index| cluster.power_off_server(index));
+    (0..3).for_each(|index| cluster.start_server(index, INTACT).unwrap());
+    cluster.wait_until_ready().unwrap();
+    // A recovery by all would begin after 750 ms.
+    std::thread::sleep(Duration::from_secs(2));
+    assert_eq!(sum_metric(&cluster, &[0, 1, 2], "framelog_led_rooms"), 0);
+    for room_id in &matches.room_ids {
+        wait_until("the room is lost", || {
+            get_error_code(cluster.get_api_client(0).inspect_room(room_id)) == Some((410, "room_lost".into()))
+        });
+    }
+}
+
+#[test]
+fn a_marker_that_is_deleted_while_its_server_runs_is_stored_again() {
+    let mut cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
+    fs::remove_dir_all(cluster.get_marker_directory(0)).unwrap();
+    wait_until("the server has reported it", || {
+        fs::read_to_string(cluster.get_log_path(0)).unwrap().contains("so it is stored again")
+    });
+    cluster.start_server(0, INTACT).unwrap();
+    assert_eq!(sum_metric(&cluster, &[0], "framelog_disk_verified_restarts"), 1);
 }
 
 #[test]
@@ -143,11 +193,16 @@ fn the_wal_of_another_cluster_changes_no_frame() {
 #[test]
 fn the_right_volume_is_verified_after_a_start_on_an_empty_one() {
     let (mut cluster, matches) = kill_servers_after_backup();
-    cluster.start_server(0, RestartDisk { state: DiskState::Empty, snapshot_id: 0 }).unwrap();
+    let (path, unmounted_path) =
+        (cluster.get_data_directory(0), cluster.get_data_directory(0).with_file_name("unmounted"));
+    fs::rename(&path, &unmounted_path).unwrap();
+    cluster.start_server(0, EMPTY).unwrap();
     cluster.start_server(2, INTACT).unwrap();
     assert!(cluster.get_api_client(2).inspect_room(&matches.room_ids[0]).is_err());
     assert_eq!(sum_metric(&cluster, &[0, 2], "framelog_led_rooms"), 0);
-    cluster.start_server(0, NEWEST_DISK).unwrap();
+    cluster.prepare_disk(0, EMPTY).unwrap();
+    fs::rename(unmounted_path, path).unwrap();
+    cluster.start_server(0, INTACT).unwrap();
     matches.set_online(|_| true);
     matches.finish(cluster.get_api_client(2));
 }
@@ -232,7 +287,6 @@ fn a_disk_that_returns_extends_the_partial_replay() {
 
 #[test]
 fn connected_players_are_told_of_a_loss_and_its_partial_replay_outlasts_a_deploy_with_empty_disks() {
-    const EMPTY: RestartDisk = RestartDisk { state: DiskState::Empty, snapshot_id: 0 };
     let mut cluster = LocalCluster::start(ClusterOptions::new(PROGRAM, 3)).unwrap();
     let matches = WholeMatches::start(&cluster, ROOM_COUNT);
     (0..2).for_each(|index| cluster.kill_server(index));

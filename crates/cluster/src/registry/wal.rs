@@ -17,7 +17,7 @@ pub struct RegistryWal {
 }
 
 impl RegistryWal {
-    /// A damaged log opens as an older one, which the group repairs.
+    /// A damaged log opens as an outdated one, which the group repairs.
     pub fn open(
         file_system: Arc<dyn FileSystem>,
         directory: &Path,
@@ -29,6 +29,7 @@ impl RegistryWal {
             Wal::open(file_system, directory, SEGMENT_BYTES, |sequence, bytes| stored.restore_batch(sequence, bytes))?;
         if report.is_quarantined {
             tracing::warn!("discarded the registry's WAL from a corrupt record on; the other servers restore it");
+            stored.record_corruption();
         }
         Ok((Self { wal, release_sequence: 0 }, stored))
     }

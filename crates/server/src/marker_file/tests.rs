@@ -1,6 +1,7 @@
 use std::convert::Infallible;
 use std::os::unix::fs::PermissionsExt;
-use std::sync::Arc;
+use std::process::Command;
+use std::time::Duration;
 
 use framelog_fs::MemoryFileSystem;
 use framelog_marker::LogId;
@@ -12,6 +13,7 @@ use tempfile::TempDir;
 use super::*;
 use crate::wal_writer::create_wal_channel;
 
+const DISK_IDENTITY: &[u8] = b"disk";
 const VERIFIED: DiskProof = DiskProof { verified_boot_count: 2, ..DiskProof::UNVERIFIED };
 const OUTDATED: DiskProof = DiskProof { is_outdated: true, ..DiskProof::UNVERIFIED };
 
@@ -23,46 +25,64 @@ fn open_directory(directory: &TempDir) -> MarkerDirectory {
     MarkerDirectory::open(Some(directory.path()), ServerId(1)).unwrap().unwrap()
 }
 
-fn start_on_log(directory: &MarkerDirectory, boot_ids: &[u64], last_sequence: u64) -> (MarkerFile, DiskProof) {
-    let (boot_ids, new_boot_id) = (boot_ids.iter().copied().map(BootId).collect(), BootId(rand::random()));
-    let log = RestoredLog { id: LogId(0), boot_ids, new_boot_id, first_sequence: 1, last_sequence };
-    let (file, proofs) = directory.start_boot(&[log]).unwrap();
-    (file.unwrap(), proofs[0])
+fn create_log(boot_ids: &[u64], new_boot_id: u64, last_sequence: u64) -> RestoredLog {
+    let (boot_ids, new_boot_id) = (boot_ids.iter().copied().map(BootId).collect(), BootId(new_boot_id));
+    RestoredLog { id: LogId(0), boot_ids, new_boot_id, first_sequence: 1, last_sequence, is_corrupt: false }
 }
 
-/// Returns the marker of boot 7, which has synchronized 5 batches.
-fn run_first_boot(directory: &MarkerDirectory) -> MarkerFile {
-    let log =
-        RestoredLog { id: LogId(0), boot_ids: vec![], new_boot_id: BootId(7), first_sequence: 1, last_sequence: 0 };
-    let mut file = directory.start_boot(&[log]).unwrap().0.unwrap();
-    file.update_marker(|marker| marker.record_sync(LogId(0), 5, 0)).unwrap();
-    file
+fn start_on_log(memory: &TempDir, boot_ids: &[u64], last_sequence: u64) -> (SharedMarkerFile, DiskProof) {
+    let log = create_log(boot_ids, rand::random(), last_sequence);
+    let (file, proofs) = open_directory(memory).start_boot(&[log], DISK_IDENTITY.into());
+    (file, proofs[0])
+}
+
+/// Returns the directory of a server in boot 7, which has synchronized 5 batches. The server runs until it is dropped.
+fn run_first_boot(memory: &TempDir) -> MarkerDirectory {
+    let directory = open_directory(memory);
+    directory.start_boot(&[create_log(&[], 7, 0)], DISK_IDENTITY.into());
+    sync_batches(&directory, 5);
+    directory
+}
+
+fn sync_batches(directory: &MarkerDirectory, sequence: u64) {
+    directory.lock_current_marker().unwrap().update_marker(|marker| marker.record_sync(LogId(0), sequence, 0)).unwrap();
+}
+
+fn get_path(file: &Mutex<MarkerFile>) -> PathBuf {
+    file.lock().unwrap().locked_file.as_ref().unwrap().1.clone()
+}
+
+fn get_current_path(directory: &MarkerDirectory) -> PathBuf {
+    get_path(directory.current_marker.get().unwrap())
 }
 
 #[test]
 fn a_restart_takes_over_the_file_that_only_its_user_can_open() {
-    let directory = create_memory_directory();
-    let path = run_first_boot(&open_directory(&directory)).path;
-    let (file, proof) = start_on_log(&open_directory(&directory), &[7], 5);
-    assert_eq!((&file.path, proof), (&path, VERIFIED));
+    let memory = create_memory_directory();
+    let path = get_current_path(&run_first_boot(&memory));
+    let (file, proof) = start_on_log(&memory, &[7], 5);
+    assert_eq!((&get_path(&file), proof), (&path, VERIFIED));
     assert_eq!(path.metadata().unwrap().permissions().mode() & 0o777, 0o600);
 }
 
 #[test]
 fn a_copy_of_the_disk_of_a_running_server_is_never_verified() {
     for (last_sequence, expected) in [(4, OUTDATED), (5, DiskProof::UNVERIFIED)] {
-        let directory = create_memory_directory();
-        let running_file = run_first_boot(&open_directory(&directory));
-        let (file, proof) = start_on_log(&open_directory(&directory), &[7], last_sequence);
+        let memory = create_memory_directory();
+        let running_directory = run_first_boot(&memory);
+        let (file, proof) = start_on_log(&memory, &[7], last_sequence);
         assert_eq!(proof, expected);
-        assert_ne!(file.path, running_file.path);
+        assert_ne!(get_path(&file), get_current_path(&running_directory));
     }
 }
 
 #[test]
-fn a_marker_that_is_removed_restored_linked_truncated_or_of_another_kernel_proves_nothing() {
-    let changes: [fn(&mut MarkerDirectory, &Path); 5] = [
-        |directory, _| directory.remove_current_marker().unwrap(),
+fn a_marker_that_is_removed_restored_linked_or_truncated_proves_nothing() {
+    let changes: [fn(&MarkerDirectory, &Path); 4] = [
+        |directory, _| {
+            directory.remove_current_marker().unwrap();
+            assert_eq!(directory.repair_marker(), Some(false));
+        },
         |_, path| {
             fs::copy(path, path.with_file_name("backup")).unwrap();
             fs::rename(path.with_file_name("backup"), path).unwrap();
@@ -72,55 +92,118 @@ fn a_marker_that_is_removed_restored_linked_truncated_or_of_another_kernel_prove
             std::os::unix::fs::symlink("target", path).unwrap();
         },
         |_, path| File::options().write(true).open(path).unwrap().set_len(30).unwrap(),
-        |directory, _| directory.kernel_boot_id.push(1),
     ];
     for (index, change_marker) in changes.into_iter().enumerate() {
         let memory = create_memory_directory();
-        let mut directory = open_directory(&memory);
-        let path = run_first_boot(&directory).path;
-        change_marker(&mut directory, &path);
-        assert_eq!(start_on_log(&directory, &[7], 5).1, DiskProof::UNVERIFIED, "change {index}");
+        let directory = run_first_boot(&memory);
+        change_marker(&directory, &get_current_path(&directory));
+        drop(directory);
+        assert_eq!(start_on_log(&memory, &[7], 5).1, DiskProof::UNVERIFIED, "change {index}");
+    }
+}
+
+#[test]
+fn a_backup_that_overwrites_its_marker_in_place_proves_nothing() {
+    let memory = create_memory_directory();
+    let directory = run_first_boot(&memory);
+    let path = get_current_path(&directory);
+    let (bytes, modification_time) = (fs::read(&path).unwrap(), path.metadata().unwrap().modified().unwrap());
+    std::thread::sleep(Duration::from_millis(300));
+    sync_batches(&directory, 9);
+    drop(directory);
+    fs::write(&path, bytes).unwrap();
+    File::open(&path).unwrap().set_modified(modification_time).unwrap();
+    assert_eq!(start_on_log(&memory, &[7], 5).1, DiskProof::UNVERIFIED);
+}
+
+#[test]
+#[ignore = "needs root"]
+fn a_copy_with_the_same_inode_number_on_a_new_tmpfs_proves_nothing() {
+    let memory = create_memory_directory();
+    let run_command = |command: &[&str]| {
+        assert!(Command::new(command[0]).args(&command[1..]).arg(memory.path()).status().unwrap().success());
+    };
+    run_command(&["mount", "-t", "tmpfs", "tmpfs"]);
+    let path = get_current_path(&run_first_boot(&memory));
+    let bytes = fs::read(&path).unwrap();
+    run_command(&["mount", "-t", "tmpfs", "tmpfs"]);
+    fs::write(&path, bytes).unwrap();
+    let proof = start_on_log(&memory, &[7], 5).1;
+    (0..2).for_each(|_| run_command(&["umount", "--lazy"]));
+    assert_eq!(proof, DiskProof::UNVERIFIED);
+}
+
+#[test]
+fn a_running_server_stores_a_deleted_moved_or_truncated_marker_again() {
+    let changes: [fn(&Path); 4] = [
+        |path| fs::remove_file(path).unwrap(),
+        |path| fs::remove_dir_all(path.parent().unwrap()).unwrap(),
+        |path| fs::rename(path, path.with_extension("old")).unwrap(),
+        |path| fs::write(path, []).unwrap(),
+    ];
+    for (index, change_marker) in changes.into_iter().enumerate() {
+        let memory = create_memory_directory();
+        let directory = run_first_boot(&memory);
+        change_marker(&get_current_path(&directory));
+        assert_eq!(directory.repair_marker(), Some(true));
+        sync_batches(&directory, 9);
+        drop(directory);
+        assert_eq!(start_on_log(&memory, &[7], 9).1, VERIFIED, "change {index}");
     }
 }
 
 #[test]
 #[ignore = "needs root"]
 fn the_file_of_another_user_is_neither_read_nor_changed() {
-    let directory = create_memory_directory();
-    let path = run_first_boot(&open_directory(&directory)).path;
+    let memory = create_memory_directory();
+    let path = get_current_path(&run_first_boot(&memory));
     let bytes = fs::read(&path).unwrap();
     std::os::unix::fs::chown(&path, Some(65_534), None).unwrap();
-    assert_eq!(start_on_log(&open_directory(&directory), &[7], 5).1, DiskProof::UNVERIFIED);
+    assert_eq!(start_on_log(&memory, &[7], 5).1, DiskProof::UNVERIFIED);
     assert_eq!(fs::read(path).unwrap(), bytes);
+}
+
+/// Root is refused the file because of its owner, and any other user because of its mode.
+#[test]
+fn a_marker_that_cannot_be_opened_stops_no_start_and_voids_the_proof_of_older_ones() {
+    for (is_newer, expected) in [(true, DiskProof::UNVERIFIED), (false, VERIFIED)] {
+        let memory = create_memory_directory();
+        let path = get_current_path(&run_first_boot(&memory));
+        let file = File::options().write(true).create_new(true).mode(0o000).open(path.with_extension("other")).unwrap();
+        if rustix::process::geteuid().is_root() {
+            std::os::unix::fs::fchown(&file, Some(65_534), None).unwrap();
+        }
+        let later_time = path.metadata().unwrap().modified().unwrap() + Duration::from_secs(1);
+        file.set_modified(if is_newer { later_time } else { UNIX_EPOCH }).unwrap();
+        assert_eq!(start_on_log(&memory, &[7], 5).1, expected);
+    }
 }
 
 #[test]
 fn old_markers_are_deleted_unless_their_server_runs() {
     let memory = create_memory_directory();
-    let directory = open_directory(&memory);
-    let (running_file, stopped_path) = (run_first_boot(&directory), run_first_boot(&directory).path);
-    for path in [&running_file.path, &stopped_path] {
-        File::open(path).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    let running_directory = run_first_boot(&memory);
+    let (running_path, stopped_path) =
+        (get_current_path(&running_directory), get_current_path(&run_first_boot(&memory)));
+    for path in [&running_path, &stopped_path] {
+        File::open(path).unwrap().set_modified(UNIX_EPOCH).unwrap();
     }
-    (0..MAX_MARKER_COUNT + 10).for_each(|_| _ = start_on_log(&directory, &[], 0));
-    assert_eq!(directory.list_markers().unwrap().len(), MAX_MARKER_COUNT + 1);
-    assert!(running_file.path.exists() && !stopped_path.exists());
+    (0..MAX_MARKER_COUNT + 10).for_each(|_| _ = start_on_log(&memory, &[], 0));
+    assert_eq!(running_directory.list_markers().unwrap().len(), MAX_MARKER_COUNT + 1);
+    assert!(running_path.exists() && !stopped_path.exists());
 }
 
 #[test]
-fn an_outdated_disk_does_not_start_without_a_marker() {
+fn a_marker_that_cannot_be_stored_keeps_its_verdict_and_is_stored_later() {
     let memory = create_memory_directory();
-    let directory = MarkerDirectory { name_prefix: "too-long".repeat(40), ..open_directory(&memory) };
-    let create_log = |last_sequence| RestoredLog {
-        id: LogId(0),
-        boot_ids: vec![],
-        new_boot_id: BootId(7),
-        first_sequence: 1,
-        last_sequence,
-    };
-    assert!(directory.start_boot(&[create_log(0)]).unwrap().0.is_none());
-    let error = directory.start_boot(&[create_log(5)]).unwrap_err();
-    assert!(error.to_string().starts_with("the disk is outdated, and no marker"), "{error}");
+    let mut directory = MarkerDirectory { name_prefix: "too-long".repeat(40), ..open_directory(&memory) };
+    assert_eq!(directory.start_boot(&[create_log(&[], 7, 5)], DISK_IDENTITY.into()).1, [OUTDATED]);
+    sync_batches(&directory, 9);
+    assert_eq!(directory.repair_marker(), Some(false));
+    directory.name_prefix = open_directory(&memory).name_prefix;
+    assert_eq!(directory.repair_marker(), Some(true));
+    drop(directory);
+    assert_eq!(start_on_log(&memory, &[7], 9).1, DiskProof { is_outdated: true, ..VERIFIED });
 }
 
 #[test]
@@ -133,15 +216,16 @@ fn a_configured_directory_outside_tmpfs_is_refused() {
 fn no_batch_is_reported_as_durable_before_the_marker_names_it() {
     for is_writable in [true, false] {
         let memory = create_memory_directory();
-        let mut marker_file = start_on_log(&open_directory(&memory), &[], 0).0;
+        let marker_file = start_on_log(&memory, &[], 0).0;
         if !is_writable {
-            marker_file.file = File::open(&marker_file.path).unwrap();
+            let path = get_path(&marker_file);
+            marker_file.lock().unwrap().locked_file = Some((File::open(&path).unwrap(), path));
         }
         let file_system = Arc::new(MemoryFileSystem::default());
         let wal = SharedWal::open(file_system, "/wal".as_ref(), 4096, |_| Ok::<_, Infallible>(())).unwrap().0;
         let (mut handles, writer) = create_wal_channel(std::iter::once(Arc::new(Notifier::new().unwrap())));
         handles[0].submit_batch(0, 0, |_| Some(1));
-        let writer = std::thread::spawn(|| writer.write_batches(wal, Some(&std::sync::Mutex::new(marker_file))));
+        let writer = std::thread::spawn(move || writer.write_batches(wal, Some(&marker_file)));
         while !writer.is_finished() && !handles[0].has_unreported_sync() {
             std::thread::yield_now();
         }

@@ -200,7 +200,9 @@ impl Server {
 
     /// Opens the registry's WAL, which is among the first thread's files, and compares all logs with the marker.
     fn start_registry(&mut self, now_us: u64, local_us: u64) {
-        let logs = Vec::from_iter(self.threads.iter().map(|thread| thread.node.get_restored_log()));
+        let mut logs = Vec::from_iter(self.threads.iter().map(|thread| thread.node.get_restored_log()));
+        let is_corrupt = self.wal_writer.as_ref().is_some_and(|writer| writer.is_quarantined);
+        logs.iter_mut().for_each(|log| log.is_corrupt = is_corrupt);
         // No cluster runs yet at the first start of a run.
         let founding_delay_us = if now_us == 0 && self.start_count == 1 { 0 } else { ClusterConfig::FOUNDING_DELAY_US };
         let (first_thread, thread_count) = (&self.threads[0], self.threads.len() as u16);
