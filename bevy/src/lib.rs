@@ -4,9 +4,11 @@
 //! [`bevy_ggrs::RollbackApp`], add systems to [`MatchSetup`], [`ReadInputs`] and [`GgrsSchedule`], and insert a
 //! [`FramelogSession`]. `examples/headless.rs` is a complete game.
 
+mod entities;
 mod inputs;
 mod session;
 
+use bevy::ecs::entity_disabling::Disabled;
 use bevy::ecs::query::Allow;
 use bevy::ecs::schedule::{LogLevel, ScheduleBuildSettings, ScheduleLabel};
 use bevy::input::InputSystems;
@@ -14,10 +16,10 @@ use bevy::prelude::*;
 use bevy_ggrs::{
     AdvanceWorld, AdvanceWorldSystems, ChecksumPlugin, ConfirmedFrameCount, EntityChecksumPlugin, GgrsSchedule,
     GgrsTime, GgrsTimePlugin, ReadInputs, Rollback, RollbackDespawned, RollbackFrameCount, RollbackFrameRate,
-    RollbackOrdered, SnapshotPlugin,
+    RollbackOrdered,
 };
 pub use inputs::RollbackInputs;
-pub use session::{ConnectError, FramelogSession, MAX_PREDICTION_WINDOW_FRAMES};
+pub use session::{ConnectError, FramelogSession, MAX_PREDICTION_WINDOW_FRAMES, UnsupportedOption};
 pub use {bevy_ggrs, framelog_client};
 
 /// Runs the [`FramelogSession`] resource, if there is one, in `PreUpdate`.
@@ -34,7 +36,8 @@ pub struct SessionEvent(pub framelog_client::Event);
 
 impl Plugin for FramelogPlugin {
     fn build(&self, app: &mut App) {
-        app.add_plugins((SnapshotPlugin, ChecksumPlugin, EntityChecksumPlugin, GgrsTimePlugin))
+        entities::add_snapshot_systems(app);
+        app.add_plugins((ChecksumPlugin, EntityChecksumPlugin, GgrsTimePlugin))
             .add_message::<SessionEvent>()
             .init_schedule(MatchSetup)
             .init_schedule(ReadInputs)
@@ -52,7 +55,7 @@ fn simulate_frame(world: &mut World) {
     world.run_schedule(GgrsSchedule);
 }
 
-fn run_session(world: &mut World) {
+fn run_session(world: &mut World) -> Result {
     set_up_match_if_due(world);
     world.run_schedule(ReadInputs);
     if let Some(mut session) = world.get_resource_mut::<FramelogSession>() {
@@ -60,14 +63,20 @@ fn run_session(world: &mut World) {
     }
     // The metadata can arrive together with frames and the match's end.
     set_up_match_if_due(world);
-    world.try_resource_scope(|world, mut session: Mut<FramelogSession>| session.advance_world(world));
+    let result = world.try_resource_scope(|world, mut session: Mut<FramelogSession>| session.advance_world(world));
+    if let Some(Err(error)) = result {
+        // The app's error handler may return, and no later request applies to this world's state.
+        world.remove_resource::<FramelogSession>();
+        return Err(error.into());
+    }
+    Ok(())
 }
 
 fn set_up_match_if_due(world: &mut World) {
     if !world.get_resource_mut::<FramelogSession>().is_some_and(|mut session| session.poll_setup_request()) {
         return;
     }
-    let mut query = world.query_filtered::<Entity, (With<Rollback>, Allow<RollbackDespawned>)>();
+    let mut query = world.query_filtered::<Entity, (With<Rollback>, Allow<RollbackDespawned>, Allow<Disabled>)>();
     for entity in query.iter(world).collect::<Vec<_>>() {
         // A child may already have been despawned with its parent.
         let _ = world.try_despawn(entity);

@@ -1,9 +1,10 @@
 //! Performs a session's requests with the schedules of `bevy_ggrs`.
 
 use bevy::prelude::*;
-use bevy_ggrs::{AdvanceWorld, Checksum, ConfirmedFrameCount, LoadWorld, RollbackFrameCount, SaveWorld};
+use bevy_ggrs::{AdvanceWorld, Checksum, ConfirmedFrameCount, RollbackFrameCount, SaveWorld};
 use framelog_client::{AdvanceReport, ConfigError, Request, RequestSource, RoomSettings, SessionConfig, UdpSession};
 
+use crate::entities::load_world;
 use crate::{RollbackInputs, SessionEvent};
 
 /// `bevy_ggrs` keeps 60 snapshots, and only its own session can change that. One of them is the confirmed state.
@@ -18,11 +19,24 @@ pub enum ConnectError {
     Client(#[from] framelog_client::ConnectError),
 }
 
+/// An option of [`UdpSession`] whose requests the plugin cannot perform.
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+#[error("framelog-bevy does not support `{0}`")]
+pub struct UnsupportedOption(&'static str);
+
 /// What a slot holds. The state itself is in the snapshots of `bevy_ggrs`, which are indexed by frame.
 #[derive(Clone, Copy, Debug, Default)]
 struct SavedState {
     frame: u32,
     checksum: u64,
+}
+
+/// A game's own `ChecksumPart` may use the high 64 bits. Their hash goes into both halves of the result, so that equal
+/// changes of the high and low bits do not cancel, and the XOR of the halves stays that of earlier releases.
+fn shorten_checksum(checksum: u128) -> u64 {
+    let high_bits = (checksum >> 64) as u64;
+    let hash = high_bits.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    checksum as u64 ^ high_bits ^ (hash << 32 | hash)
 }
 
 /// A live session. It dereferences to [`UdpSession`] for inputs and options; the plugin calls `advance` and polls.
@@ -60,6 +74,16 @@ impl FramelogSession {
         Ok(Self { session: create_session()?, slots, oldest_loadable_frame: 0, report: default(), is_set_up: false })
     }
 
+    /// Always fails, because the plugin cannot serialize a world. A joiner simulates from frame 0.
+    pub fn enable_snapshots(&mut self) -> Result<(), UnsupportedOption> {
+        Err(UnsupportedOption("enable_snapshots"))
+    }
+
+    /// Always fails, because no system of the game runs between a `PredictInputs` request and its frame.
+    pub fn enable_custom_prediction(&mut self) -> Result<(), UnsupportedOption> {
+        Err(UnsupportedOption("enable_custom_prediction"))
+    }
+
     /// Returns what the session did in this rendered frame.
     pub fn get_report(&self) -> AdvanceReport {
         self.report
@@ -75,7 +99,7 @@ impl FramelogSession {
     }
 
     /// Performs the pending requests, and then writes the events.
-    pub(crate) fn advance_world(&mut self, world: &mut World) {
+    pub(crate) fn advance_world(&mut self, world: &mut World) -> Result<(), UnsupportedOption> {
         world.insert_resource(ConfirmedFrameCount(self.oldest_loadable_frame as i32));
         while self.is_set_up
             && let Some(request) = self.session.poll_request()
@@ -85,12 +109,9 @@ impl FramelogSession {
                     world.insert_resource(RollbackFrameCount(frame as i32));
                     world.run_schedule(SaveWorld);
                     let Checksum(checksum) = *world.resource();
-                    self.slots[slot] = SavedState { frame, checksum: checksum as u64 ^ (checksum >> 64) as u64 };
+                    self.slots[slot] = SavedState { frame, checksum: shorten_checksum(checksum) };
                 }
-                Request::LoadState { frame, .. } => {
-                    world.insert_resource(RollbackFrameCount(frame as i32));
-                    world.run_schedule(LoadWorld);
-                }
+                Request::LoadState { frame, .. } => load_world(world, frame),
                 Request::AdvanceFrame { frame, inputs } => {
                     // `bevy_ggrs` counts the frame that is being simulated.
                     world.insert_resource(RollbackFrameCount(frame as i32 + 1));
@@ -106,6 +127,9 @@ impl FramelogSession {
                 Request::ReportChecksum { frame, slot } => {
                     self.session.report_checksum(frame, self.slots[slot].checksum)
                 }
+                // The game has enabled the option on the inner `UdpSession`.
+                Request::RestoreSnapshot { .. } | Request::SerializeState { .. } => self.enable_snapshots()?,
+                Request::PredictInputs { .. } => self.enable_custom_prediction()?,
                 _ => {}
             }
         }
@@ -123,6 +147,43 @@ impl FramelogSession {
         }
         while let Some(event) = self.session.poll_event() {
             world.write_message(SessionEvent(event));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::{Duration, Instant};
+
+    use bevy::ecs::error::ignore;
+    use framelog_client::Feature;
+
+    use super::*;
+    use crate::FramelogPlugin;
+
+    #[test]
+    fn equal_changes_of_high_and_low_bits_do_not_cancel() {
+        for bit in 0..64 {
+            let [low, high] = [1 << bit, 1 << (bit + 64)].map(shorten_checksum);
+            assert_ne!(low, high, "bit={bit}");
+            assert_eq!(low as u32 ^ (low >> 32) as u32, high as u32 ^ (high >> 32) as u32, "bit={bit}");
+        }
+    }
+
+    #[test]
+    fn snapshot_request_ends_the_session() {
+        let settings = RoomSettings::new(1, 60, 1).with_features([Feature::Snapshots].into());
+        let mut session = FramelogSession::new_local(settings, "", default()).unwrap();
+        assert_eq!(session.enable_snapshots(), Err(UnsupportedOption("enable_snapshots")));
+        session.session.enable_snapshots();
+        let mut app = App::new();
+        app.set_error_handler(ignore).add_plugins((MinimalPlugins, FramelogPlugin)).insert_resource(session);
+        let start_time = Instant::now();
+        while app.world().contains_resource::<FramelogSession>() {
+            assert!(start_time.elapsed() < Duration::from_secs(60), "the plugin has ignored SerializeState");
+            app.update();
+            std::thread::sleep(Duration::from_millis(5));
         }
     }
 }
