@@ -96,6 +96,10 @@ impl SyncTestSession {
         }
         self.requests.begin_batch();
         self.presses.sample_until(&mut self.inputs, new_frame + 1, &mut ());
+        // No input is missed here, so a frame delivers its presses as soon as it has them.
+        let bytes = self.inputs.get_input(new_frame).expect("the frame was just sampled");
+        self.presses
+            .handle_confirmed_frame(new_frame, FrameInputs::new(bytes, self.input_bytes, MissedSeats::default()));
         *self.get_checksums(new_frame) = FrameChecksums::default();
 
         let first_frame = new_frame.saturating_sub(self.check_distance_frames);

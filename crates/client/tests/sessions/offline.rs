@@ -82,6 +82,26 @@ fn previous_input_outside_the_saved_state_fails_the_synctest() {
 }
 
 #[test]
+fn synctest_confirms_more_presses_than_may_be_unconfirmed() {
+    let (mut session, mut press_count) = (SyncTestSession::new(4, 1, 2).unwrap(), 0);
+    session.set_press_mask(&[1]).unwrap();
+    for _ in 0..2002 {
+        (0..4).for_each(|seat| session.add_local_input(seat, &[1]).unwrap());
+        session.advance().unwrap();
+        while let Some(request) = session.poll_request() {
+            match request {
+                Request::ConfirmFrame { inputs, .. } => {
+                    press_count += inputs.iter().filter(|input| *input == SeatInput::Input(&[1])).count()
+                }
+                Request::ReportChecksum { frame, .. } => session.report_checksum(frame, 0),
+                _ => {}
+            }
+        }
+    }
+    assert_eq!(press_count, 8000);
+}
+
+#[test]
 fn synctest_simulates_no_frame_after_its_confirmation() {
     let (mut session, mut confirmed_count) = (SyncTestSession::new(2, 8, 7).unwrap(), 0);
     for _ in 0..60 {
