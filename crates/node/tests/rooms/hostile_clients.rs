@@ -243,6 +243,22 @@ fn a_full_audience_keeps_its_connections_and_the_newcomer_is_refused_until_some_
 }
 
 #[test]
+fn a_restarted_replica_whose_audience_is_full_admits_a_spectator_that_was_watching() {
+    let mut world = World::start_match();
+    let room_id = world.get_room().room_id;
+    let token = create_spectator_token(&mut world, room_id);
+    let index = world.add_player(&token, SessionConfig::default());
+    world.run_for_ms(3000);
+    (0..3).for_each(|node_index| world.restart_node(node_index));
+    world.players[index].set_link_up(false);
+    world.run_for_ms(1500);
+    assert_eq!(connect_spectators(&mut world, &token, 1100, forge_address), 3 * (1100 - 1024));
+    world.players[index].set_link_up(true);
+    world.run_for_ms(3000);
+    assert_eq!(world.players[index].session.get_state(), SessionState::Playing);
+}
+
+#[test]
 fn one_host_that_fills_the_audience_excludes_only_itself() {
     let mut world = World::start_match();
     let room_id = world.get_room().room_id;

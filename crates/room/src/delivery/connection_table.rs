@@ -27,6 +27,8 @@ const MAX_COUNTED_SPECTATORS_PER_HOST: usize = 16;
 /// The limit on the other connections of all spectators. Beyond the audience, it covers the handshakes that
 /// were in flight when that became full, and silent spectators. An evicted spectator would connect again.
 const MAX_SPECTATOR_CONNECTION_COUNT: usize = 2 * MAX_AUDIENCE_SIZE;
+/// An older session of a spectator already watches through another replica.
+pub(crate) const MAX_NEWCOMER_AGE_MS: u32 = 2000;
 const HANDSHAKE_TIMEOUT_US: u64 = 5_000_000;
 const IDLE_TIMEOUT_US: u64 = 30_000_000;
 
@@ -142,7 +144,8 @@ impl ConnectionTable {
         known_index.is_none().then(|| self.connections[index].get_server_nonce())
     }
 
-    /// Returns whether the spectator that sent `hello` from `source` is a newcomer to a full audience.
+    /// Returns whether the spectator that sent `hello` from `source` is a newcomer to a full audience. The room has admitted
+    /// an older session before, perhaps in another order of joins, so that is refused only if it would evict a spectator.
     fn is_audience_full(&self, now_us: u64, source: SocketAddr, hello: &Hello) -> bool {
         let spectators = &self.connections[self.player_count..];
         if spectators.len() < MAX_AUDIENCE_SIZE {
@@ -155,6 +158,10 @@ impl ConnectionTable {
             } else if now_us < spectator.get_last_received_us() + HANDSHAKE_TIMEOUT_US {
                 *host_counts.entry(spectator.get_address().ip()).or_default() += 1;
             }
+        }
+        let active_count: usize = host_counts.values().sum();
+        if hello.session_age_ms >= MAX_NEWCOMER_AGE_MS && active_count < MAX_SPECTATOR_CONNECTION_COUNT {
+            return false;
         }
         let own_count = host_counts.remove(&source.ip()).unwrap_or(0);
         let other_count: usize =

@@ -25,7 +25,7 @@ use self::congestion::{MAX_GROUPED_INPUT_BYTES, QueueState, SharedCongestion};
 use self::connection::{Connection, Offer, OpenedDatagram};
 pub use self::connection_table::CONNECTION_SERIAL_BITS;
 use self::connection_table::ConnectionTable;
-pub(crate) use self::connection_table::refuse_hello;
+pub(crate) use self::connection_table::{MAX_NEWCOMER_AGE_MS, refuse_hello};
 pub(crate) use self::snapshots::SnapshotCache;
 use self::takeover::Takeover;
 use crate::Host;

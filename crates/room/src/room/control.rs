@@ -6,12 +6,9 @@ use framelog_protocol::{Control, ControlError, ControlStep, FeatureSet, Hello, R
 
 use super::Room;
 use crate::Host;
-use crate::delivery::refuse_hello;
+use crate::delivery::{MAX_NEWCOMER_AGE_MS, refuse_hello};
 use crate::role::Role;
 use crate::timers::Timer;
-
-/// An older session of a spectator already watches through another replica.
-const MAX_NEWCOMER_AGE_MS: u32 = 2000;
 
 impl Room {
     /// Advances `control` if this replica leads. Returns the frame of [`ControlStep::Done`] or an error once that is
