@@ -224,6 +224,32 @@ fn limit_window_end(end_room_time_us: u64, history: &History) -> u64 {
     end_room_time_us.min(get_room_time_us(history) + PAUSE_MARGIN_US + get_window_us(history))
 }
 
+/// Writes the window of the seat group at `index` to the disk, as the frame count at its contact.
+fn store_window_end(
+    index: usize,
+    end_room_time_us: u64,
+    history: &History,
+    replica: &mut Replica,
+    host: &mut impl Host,
+) {
+    let frame_count = history.get_settings().count_frames(end_room_time_us.saturating_sub(get_window_us(history)) + 1);
+    LocalRoomState::update(replica, host, |state| {
+        state.contact_frame_counts[index] = state.contact_frame_counts[index].max(frame_count);
+    });
+}
+
+/// Writes `report` to the disk if the log cannot date its contact. The next frame may be late, and all replicas may
+/// restart directly after it, without the reporter.
+pub(crate) fn store_report(report: ContactReport, history: &History, replica: &mut Replica, host: &mut impl Host) {
+    if is_log_imprecise(history)
+        && !history.has_all_frames()
+        && !is_absent(history, report.seats)
+        && let Some(index) = history.get_creation().seat_groups.iter().position(|seats| *seats == report.seats)
+    {
+        store_window_end(index, limit_window_end(report.end_room_time_us, history), history, replica, host);
+    }
+}
+
 /// Returns whether `report` is of a contact since the previous report.
 pub(crate) fn is_recent_contact(report: ContactReport, history: &History) -> bool {
     let remaining_us = match report.remaining_us {
@@ -609,11 +635,8 @@ impl Presence {
             let is_later_in_room_time = (is_running || lacks_current_input(history, seats))
                 && !history.has_all_frames()
                 && end_room_time_us > get_room_time_us(history).max(unreported.end_room_time_us);
-            if is_later_in_room_time && lacks_current_input(history, seats) {
-                let frame_count = settings.count_frames(end_room_time_us.saturating_sub(get_window_us(history)) + 1);
-                LocalRoomState::update(replica, host, |state| {
-                    state.contact_frame_counts[index] = state.contact_frame_counts[index].max(frame_count);
-                });
+            if is_later_in_room_time && (lacks_current_input(history, seats) || is_log_imprecise(history)) {
+                store_window_end(index, end_room_time_us, history, replica, host);
             }
             let is_later = is_later_in_room_time || end_us > now_us.max(unreported.end_us);
             if is_later && !(history.has_all_frames() && seats.is_subset(self.finished_seats)) {
@@ -707,7 +730,10 @@ impl Presence {
         }
         let stored_contacts = self.players.iter_mut().zip(LocalRoomState::load(replica).contact_frame_counts);
         for (player, frame_count) in stored_contacts.filter(|(_, frame_count)| *frame_count > 0) {
-            let noted_end_us = history.get_settings().get_frame_time_us(frame_count) + get_window_us(history);
+            // A frame count dates its contact up to a tick too early.
+            let allowance_us = history.get_settings().get_frame_time_us(1).saturating_sub(UNREPORTED_CONTACT_US);
+            let noted_end_us =
+                history.get_settings().get_frame_time_us(frame_count) + allowance_us + get_window_us(history);
             let end_room_time_us = limit_window_end(noted_end_us, history);
             let end_us =
                 self.cold.recovery.map_or(0, |recovery| recovery.convert_window_end(end_room_time_us, history));

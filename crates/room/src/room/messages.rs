@@ -8,7 +8,7 @@ use super::Room;
 use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone};
 use crate::local_state::LocalRoomState;
 use crate::message::{ContactReport, RoomMessage, RoomMessageKind, Sender, SessionRole};
-use crate::presence::{Access, forward_report, is_recent_contact};
+use crate::presence::{Access, forward_report, is_recent_contact, store_report};
 use crate::role::Role;
 use crate::timers::Timer;
 use crate::{Host, StageSet};
@@ -155,6 +155,7 @@ impl Room {
     fn handle_contact_report(&mut self, now_us: u64, report: ContactReport, peer: &Member, host: &mut impl Host) {
         self.presence.handle_report(now_us, report, &self.committed);
         let Some(history) = self.committed.get_history() else { return };
+        store_report(report, history, &mut self.replica, host);
         forward_report(report, peer, history, &self.replica, host);
         let ballot = self.replica.get_ballot();
         let has_transfer_failed = self.relay.check_failed_transfer(now_us, report.seats, ballot);

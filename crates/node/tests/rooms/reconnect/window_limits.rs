@@ -2,7 +2,7 @@
 
 use framelog_client::{Feature, RoomSettings};
 use framelog_cluster::{ApiRequest, ApiResponse};
-use framelog_protocol::GatewayHeader;
+use framelog_protocol::{GatewayHeader, SlotKind};
 use framelog_testkit::Restart;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
@@ -37,6 +37,32 @@ fn failover_does_not_shorten_the_window_of_a_slow_room() {
             world.run_for_ms(failover_ms);
             stop_leader(&mut world);
             assert_ne!(reconnect_after(&mut world, 19_400 - failover_ms), SEAT_EXPIRED, "{phase_ms}, {failover_ms}");
+        }
+    }
+}
+
+#[test]
+fn restart_of_all_servers_keeps_the_window_of_a_slow_room() {
+    for (tick_hz, is_leader_lost) in [(1, false), (1, true), (2, false), (2, true)] {
+        let cases = [100, 400, 700, 950].map(|phase_ms| [(phase_ms, 4400, true), (phase_ms, 6200, false)]);
+        for (phase_ms, absence_ms, is_seated) in cases.into_iter().flatten() {
+            let settings = SETTINGS.with_tick_hz(tick_hz).with_reconnect_window_ms(5000).with_frame_limit(10_000);
+            let mut world = World::with_players(settings, SessionConfig::default());
+            world.run_for_ms(4000 + phase_ms / u64::from(tick_hz));
+            world.players[0].set_link_up(false);
+            let (start_us, leader) = (world.now_us, world.get_leader());
+            while world.players[1].session.get_history().unwrap().get_slot_kinds().get(0) == SlotKind::Input {
+                world.run_for_ms(1);
+            }
+            world.is_running = [false; 3];
+            world.start_nodes((0..3).filter(|index| !is_leader_lost || *index != leader), Restart::Process);
+            let delay_ms = absence_ms - (world.now_us - start_us) / 1000;
+            let state = reconnect_after(&mut world, delay_ms);
+            assert_eq!(
+                state != SEAT_EXPIRED,
+                is_seated,
+                "{tick_hz} Hz, {phase_ms} ms, is_leader_lost={is_leader_lost}"
+            );
         }
     }
 }
