@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use framelog_protocol::ChecksumBatch;
+use framelog_protocol::{Checksum, ChecksumBatch};
 
 /// The leader compares the newest 256 frames, so at least as many checksums are kept.
 const MAX_RETAINED_COUNT: usize = 256 + DROPPED_COUNT;
@@ -17,6 +17,8 @@ pub(crate) struct ChecksumQueue {
     frames: Vec<u32>,
     /// One for each of `frames`.
     checksums: Vec<[u8; 4]>,
+    /// One for each of `frames`.
+    high_halves: Vec<[u8; 4]>,
     /// All earlier frames are acknowledged.
     acknowledged_frame_count: u32,
     /// The frames of the later batches that are acknowledged.
@@ -33,6 +35,7 @@ impl ChecksumQueue {
     pub fn prefetch(&self) {
         self.frames.last().into_iter().for_each(framelog_protocol::prefetch);
         self.checksums.last().into_iter().for_each(framelog_protocol::prefetch);
+        self.high_halves.last().into_iter().for_each(framelog_protocol::prefetch);
     }
 
     /// Keeps `checksum` unless `frame` or a later frame already has one.
@@ -43,9 +46,16 @@ impl ChecksumQueue {
         if self.frames.len() == MAX_RETAINED_COUNT {
             self.frames.drain(..DROPPED_COUNT);
             self.checksums.drain(..DROPPED_COUNT);
+            self.high_halves.drain(..DROPPED_COUNT);
         }
         self.frames.push(frame);
-        self.checksums.push((checksum as u32 ^ (checksum >> 32) as u32).to_le_bytes());
+        let Checksum { folded, high_half } = checksum.into();
+        self.checksums.push(folded);
+        self.high_halves.extend(high_half);
+    }
+
+    pub fn has_checksum(&self, frame: u32) -> bool {
+        self.frames.binary_search(&frame).is_ok()
     }
 
     /// Forgets the acknowledgements of the previous leader.
@@ -85,13 +95,14 @@ impl ChecksumQueue {
             }
         };
         let first_frame = *self.frames.get(self.find_unacknowledged_index(start_frame))?;
-        let end_frame = self.build_batch(first_frame, max_bytes / 4).iter().last()?.0 + 1;
+        let max_count = max_bytes.saturating_sub(ChecksumBatch::HIGH_HALVES_HEADER_BYTES) / size_of::<u64>();
+        let end_frame = self.build_batch(first_frame, max_count).iter().last()?.0 + 1;
         self.next_pass_frame = self.frames.get(self.find_unacknowledged_index(end_frame)).copied();
         if self.sent_ranges.len() == MAX_SENT_BATCH_COUNT {
             self.sent_ranges.remove(0);
         }
         self.sent_ranges.push(first_frame..end_frame);
-        Some(self.build_batch(first_frame, max_bytes / 4))
+        Some(self.build_batch(first_frame, max_count))
     }
 
     /// Starts a pass for [`Self::poll_older_batch`], at most once in each interval.
@@ -127,10 +138,14 @@ impl ChecksumQueue {
         let Some(&first_frame) = self.frames.get(start_index) else { return ChecksumBatch::default() };
         let offsets = self.frames[start_index..].iter().take(max_count).map(|frame| frame - first_frame);
         let reported_mask = offsets.map_while(|offset| 1u64.checked_shl(offset)).fold(0, |mask, bit| mask | bit);
+        let indices = start_index..start_index + reported_mask.count_ones() as usize;
+        let high_halves = &self.high_halves[indices.clone()];
+        let high_half_count = high_halves.iter().rposition(|half| *half != [0; 4]).map_or(0, |index| index + 1);
         ChecksumBatch {
             first_frame,
             skipped_mask: !reported_mask & u64::MAX.unbounded_shr(reported_mask.leading_zeros()),
-            checksums: &self.checksums[start_index..][..reported_mask.count_ones() as usize],
+            checksums: &self.checksums[indices],
+            high_halves: Some(&high_halves[..high_half_count]),
             is_final: false,
         }
     }
@@ -144,8 +159,9 @@ mod tests {
     fn every_checksum_is_sent_at_any_reporting_interval() {
         for interval_frames in [1, 2, 7, 63, 64, 100] {
             let (mut queue, mut received) = (ChecksumQueue::default(), Vec::new());
-            let expected: Vec<_> = (0..100).map(|index| (index * interval_frames, index)).collect();
-            expected.iter().for_each(|&(frame, checksum)| queue.push(frame, checksum.into()));
+            let reports = (0..100).map(|index| (index * interval_frames, u64::from(index) << (index % 3 * 16)));
+            reports.clone().for_each(|(frame, checksum)| queue.push(frame, checksum));
+            let expected = Vec::from_iter(reports.map(|(frame, checksum)| (frame, Checksum::from(checksum))));
             for round in 0..100 {
                 received
                     .extend(queue.poll_batch(round * SEND_INTERVAL_US, 1000).into_iter().flat_map(ChecksumBatch::iter));

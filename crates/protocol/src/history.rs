@@ -117,6 +117,8 @@ struct ColdState {
     creation: Creation,
     superseded_sessions: Vec<(SeatSet, SessionId)>,
     desync: Option<Desync>,
+    /// The frame of a later `Desync` entry, if it is below that of `desync`. A snapshot lacks it.
+    lowered_desync_frame: Option<u32>,
     /// The chain hash up to and including the `Ended` entry.
     end_hash: Option<u64>,
     /// See [`History::has_version_1_end`]. A snapshot lacks it, and a server takes none after the end.
@@ -162,6 +164,7 @@ impl History {
                 creation,
                 superseded_sessions: Vec::new(),
                 desync: None,
+                lowered_desync_frame: None,
                 end_hash: None,
                 has_version_1_end: false,
                 queued_frame_counts: [0; MAX_SEAT_COUNT],
@@ -217,6 +220,8 @@ impl History {
                 if self.stop_reason.is_some() {
                     *frame = desync.frame.min(*frame);
                 }
+                let lowest_frame = self.cold.lowered_desync_frame.unwrap_or(u32::MAX).min(desync.frame);
+                self.cold.lowered_desync_frame = (lowest_frame < *frame).then_some(lowest_frame);
             }
             (&Entry::Ended(end), _) => {
                 self.cold.has_version_1_end =
@@ -429,7 +434,15 @@ impl History {
 
     /// Returns the first frame whose checksums differed, and every seat that has been in the minority since.
     pub fn get_desync(&self) -> Option<Desync> {
-        self.cold.desync
+        self.cold
+            .desync
+            .map(|desync| Desync { frame: self.cold.lowered_desync_frame.unwrap_or(desync.frame), ..desync })
+    }
+
+    /// Returns whether the frame of [`Self::get_desync`] was lowered before the last frame, and not logged again since.
+    /// Snapshots and clients of earlier releases take a lower frame only after the last frame.
+    pub fn must_repeat_desync(&self) -> bool {
+        self.cold.lowered_desync_frame.is_some() && self.stop_reason.is_some()
     }
 
     /// Returns the slot kinds of the newest frame.

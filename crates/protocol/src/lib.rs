@@ -89,5 +89,5 @@ pub use supervision::{
     MAX_PAUSED_MS, SUPERVISION_INTERVAL_MS, Supervision, VERDICT_TIMEOUT_MS, Verdict, VerdictSource,
 };
 pub use token::{ClientKey, TOKEN_VERSION, Token};
-pub use upstream::{ChecksumBatch, LinkState, LossLevel, PrefixReport, Upstream};
+pub use upstream::{Checksum, ChecksumBatch, LinkState, LossLevel, PrefixReport, Upstream};
 pub use welcome_cookie::WelcomeCookie;

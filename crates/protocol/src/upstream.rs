@@ -37,6 +37,7 @@ const IS_TRANSFER: u32 = 1 << 23;
 const HAS_RECEIPT_EPOCH: u32 = 1 << 24;
 const HAS_RECEIPT: u32 = 1 << 25;
 // Shipped clients also set bits 26 and 27.
+const HAS_CHECKSUM_HIGH_HALVES: u32 = 1 << 28;
 const STEADY_FLAGS: u32 = WANTS_ENTRIES | IS_PLAYING | HAS_INPUTS;
 const LINK_STATE_FLAGS: u32 = WANTS_DUPLICATES
     | ACCEPTS_COMPACT_FORM
@@ -66,14 +67,38 @@ pub struct LinkState {
     pub wait_tolerance_2ms: u8,
 }
 
+/// A game's 64-bit checksum, as little-endian words. Clients of earlier releases send only `folded`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Checksum {
+    /// The XOR of both halves.
+    pub folded: [u8; 4],
+    pub high_half: Option<[u8; 4]>,
+}
+
+impl Checksum {
+    /// Returns whether both may be of the same value. This is not transitive if one lacks its `high_half`.
+    pub fn matches(self, other: Self) -> bool {
+        self.folded == other.folded && self.high_half.zip(other.high_half).is_none_or(|(left, right)| left == right)
+    }
+}
+
+impl From<u64> for Checksum {
+    fn from(value: u64) -> Self {
+        let high_half = (value >> 32) as u32;
+        Self { folded: (value as u32 ^ high_half).to_le_bytes(), high_half: Some(high_half.to_le_bytes()) }
+    }
+}
+
 /// State checksums of confirmed frames: the state after simulating each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ChecksumBatch<'a> {
     pub first_frame: u32,
     /// Bit `i` is set if the batch has no checksum for `first_frame + i`.
     pub skipped_mask: u64,
-    /// One little-endian `u32` for each frame that is not skipped.
+    /// [`Checksum::folded`] for each frame that is not skipped.
     pub checksums: &'a [[u8; 4]],
+    /// [`Checksum::high_half`] for each of `checksums`. Trailing zeros may be omitted.
+    pub high_halves: Option<&'a [[u8; 4]]>,
     /// The game has simulated the last frame of the match, and has no later checksum than these.
     pub is_final: bool,
 }
@@ -81,14 +106,25 @@ pub struct ChecksumBatch<'a> {
 impl ChecksumBatch<'_> {
     /// The number of frames, from `first_frame`, that one batch can cover.
     pub const MAX_FRAME_COUNT: u32 = u64::BITS;
+    /// An upper limit on the encoded size of the flag and the length of `high_halves`.
+    pub const HIGH_HALVES_HEADER_BYTES: usize = 3;
+
+    /// Returns an upper limit on what the batch adds to [`Upstream::MAX_FIXED_BYTES`].
+    pub fn count_variable_bytes(self) -> usize {
+        let count_bytes = |halves: &[[u8; 4]]| Self::HIGH_HALVES_HEADER_BYTES + size_of_val(halves);
+        size_of_val(self.checksums) + self.high_halves.map_or(0, count_bytes)
+    }
 
     /// Iterates over the frames and their checksums.
     #[inline]
-    pub fn iter(self) -> impl Iterator<Item = (u32, u32)> {
+    pub fn iter(self) -> impl Iterator<Item = (u32, Checksum)> {
         let masks = std::iter::successors(Some(self.skipped_mask), |mask| Some(mask | mask.wrapping_add(1)));
         let offsets = masks.take_while(|mask| *mask != u64::MAX).map(u64::trailing_ones);
         let frames = offsets.map_while(move |offset| self.first_frame.checked_add(offset));
-        frames.zip(self.checksums.iter().copied().map(u32::from_le_bytes))
+        frames.zip(self.checksums.iter().enumerate().map(move |(index, &folded)| Checksum {
+            folded,
+            high_half: self.high_halves.map(|halves| halves.get(index).copied().unwrap_or_default()),
+        }))
     }
 }
 
@@ -221,12 +257,14 @@ impl<'a> Upstream<'a> {
 
     #[inline]
     pub fn encode(&self, writer: &mut impl Writer) {
+        let high_halves = self.checksums.and_then(|batch| batch.high_halves);
         let flags = [
             (self.wants_entries, WANTS_ENTRIES),
             (self.is_playing, IS_PLAYING),
             (self.inputs.is_some(), HAS_INPUTS),
             (self.checksums.is_some(), HAS_CHECKSUMS),
             (self.checksums.is_some_and(|batch| batch.is_final), HAS_FINAL_CHECKSUMS),
+            (high_halves.is_some(), HAS_CHECKSUM_HIGH_HALVES),
             (self.epoch != 0, HAS_EPOCH),
             (self.path_response.is_some(), HAS_PATH_RESPONSE),
             (self.wants_relay, WANTS_RELAY),
@@ -290,6 +328,9 @@ impl<'a> Upstream<'a> {
         if self.receipt_epoch != 0 {
             writer.write_u64(self.receipt_epoch);
         }
+        if let Some(halves) = high_halves {
+            writer.write_prefixed(halves.as_flattened());
+        }
     }
 
     #[inline]
@@ -309,7 +350,7 @@ impl<'a> Upstream<'a> {
         let flags = reader.read_varint::<u64>()? as u32;
         let has_flag = |flag| flags & flag != 0;
         let acknowledged_length: u32 = reader.read_varint()?;
-        Ok(Self {
+        let mut message = Self {
             wants_entries: has_flag(WANTS_ENTRIES),
             is_playing: has_flag(IS_PLAYING),
             wants_relay: has_flag(WANTS_RELAY),
@@ -338,6 +379,7 @@ impl<'a> Upstream<'a> {
                     first_frame: reader.read_varint()?,
                     skipped_mask: reader.read_varint()?,
                     checksums: reader.read_prefixed()?.as_chunks().0,
+                    high_halves: None,
                     is_final: has_flag(HAS_FINAL_CHECKSUMS),
                 })
             })?,
@@ -352,6 +394,10 @@ impl<'a> Upstream<'a> {
             receipt_epoch: reader.read_if(has_flag(HAS_RECEIPT_EPOCH), Reader::read_u64)?.unwrap_or(0),
             awaits_snapshot: has_flag(AWAITS_SNAPSHOT),
             is_transfer: has_flag(IS_TRANSFER),
-        })
+        };
+        if let Some(batch) = message.checksums.as_mut().filter(|_| has_flag(HAS_CHECKSUM_HIGH_HALVES)) {
+            batch.high_halves = Some(reader.read_prefixed()?.as_chunks().0);
+        }
+        Ok(message)
     }
 }

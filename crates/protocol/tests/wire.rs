@@ -125,13 +125,15 @@ fn the_largest_upstream_header_is_within_its_limit() {
             first_frame: u32::MAX,
             skipped_mask: u64::MAX,
             checksums: &[[4; 4]; 50],
+            high_halves: Some(&[[7; 4]; 40]),
             is_final: true,
         }),
         inputs: Some(InputRuns { first_frame: u32::MAX, bytes: &[5; 200] }),
         ..Upstream::default()
     };
     let message = collect_bytes(|buffer| upstream.encode(buffer));
-    assert!(message.len() - 400 <= Upstream::MAX_FIXED_BYTES, "the message has {} bytes", message.len());
+    let variable_bytes = 200 + upstream.checksums.unwrap().count_variable_bytes();
+    assert!(message.len() - variable_bytes <= Upstream::MAX_FIXED_BYTES, "the message has {} bytes", message.len());
     assert_eq!(Upstream::decode(&message), Ok(upstream));
 }
 

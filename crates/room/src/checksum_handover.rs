@@ -5,7 +5,7 @@
 //! replica stores both in its WAL.
 
 use arrayvec::ArrayVec;
-use framelog_protocol::{ChecksumBatch, DecodeError, Reader, SeatSet, Writer};
+use framelog_protocol::{Checksum, ChecksumBatch, DecodeError, Reader, SeatSet, Writer};
 use framelog_replication::Replica;
 
 use crate::Host;
@@ -77,17 +77,22 @@ impl<'a> OpenReports<'a> {
         writer.write_prefixed(self.batch.checksums.as_flattened());
         writer.write_u16(self.seats.0);
         writer.write_u8(self.generation);
+        self.batch.high_halves.inspect(|halves| writer.write_prefixed(halves.as_flattened()));
     }
 
     #[inline]
     pub fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
-        let batch = ChecksumBatch {
+        let mut batch = ChecksumBatch {
             first_frame: reader.read_varint()?,
             skipped_mask: reader.read_u64()?,
             checksums: reader.read_prefixed()?.as_chunks().0,
-            is_final: false,
+            ..ChecksumBatch::default()
         };
-        Ok(Self { batch, seats: SeatSet(reader.read_u16()?), generation: reader.read_u8()? })
+        let (seats, generation) = (SeatSet(reader.read_u16()?), reader.read_u8()?);
+        if !reader.is_empty() {
+            batch.high_halves = Some(reader.read_prefixed()?.as_chunks().0);
+        }
+        Ok(Self { batch, seats, generation })
     }
 
     /// An attachment starts with a varint that is no longer used.
@@ -133,14 +138,18 @@ pub(crate) struct ChecksumBlock {
     first_frame: u32,
     skipped_mask: u64,
     checksums: ArrayVec<[u8; 4], { ChecksumBatch::MAX_FRAME_COUNT as usize }>,
+    /// Shorter than `checksums` if any of those lacks its high half.
+    high_halves: ArrayVec<[u8; 4], { ChecksumBatch::MAX_FRAME_COUNT as usize }>,
 }
 
 impl ChecksumBlock {
     /// `reports` are frames of the block that starts at `first_frame`, in rising order, with their checksums.
-    pub fn new(first_frame: u32, reports: impl Iterator<Item = (u32, u32)>) -> Self {
-        let mut block = Self { first_frame, skipped_mask: u64::MAX, checksums: ArrayVec::new() };
+    pub fn new(first_frame: u32, reports: impl Iterator<Item = (u32, Checksum)>) -> Self {
+        let mut block =
+            Self { first_frame, skipped_mask: u64::MAX, checksums: ArrayVec::new(), high_halves: ArrayVec::new() };
         for (frame, checksum) in reports {
-            block.checksums.push(checksum.to_le_bytes());
+            block.checksums.push(checksum.folded);
+            block.high_halves.extend(checksum.high_half);
             block.skipped_mask &= !(1 << (frame - first_frame));
         }
         block
@@ -148,8 +157,15 @@ impl ChecksumBlock {
 
     /// Returns `None` if the block has no checksum.
     pub fn get_batch(&self) -> Option<ChecksumBatch<'_>> {
-        let Self { first_frame, skipped_mask, ref checksums } = *self;
-        (!checksums.is_empty()).then_some(ChecksumBatch { first_frame, skipped_mask, checksums, is_final: false })
+        let Self { first_frame, skipped_mask, ref checksums, ref high_halves } = *self;
+        let high_halves = (high_halves.len() == checksums.len()).then_some(&high_halves[..]);
+        (!checksums.is_empty()).then_some(ChecksumBatch {
+            first_frame,
+            skipped_mask,
+            checksums,
+            high_halves,
+            is_final: false,
+        })
     }
 }
 
@@ -180,14 +196,22 @@ mod tests {
     fn stored_reports_count_once_and_only_for_frames_in_the_log() {
         let (mut replica, mut host) = create_leader();
         for frames in [0..3, 1..8] {
-            let block = ChecksumBlock::new(0, frames.map(|frame| (frame, 100 + frame)));
+            let block = ChecksumBlock::new(0, frames.map(|frame| (frame, (u64::from(100 + frame) << 32).into())));
             let reports =
                 OpenReports { seats: SeatSet::from_seat(0), generation: 0, batch: block.get_batch().unwrap() };
             reports.store_new_reports(&mut replica, &mut host, |_, _, _| {});
         }
         let reports = Vec::from_iter(iter_stored_reports(&replica, 4).flat_map(|reports| reports.batch.iter()));
-        assert_eq!(reports, [(0, 100), (1, 101), (2, 102), (3, 103)]);
+        assert_eq!(reports, [(0, 100), (1, 101), (2, 102), (3, 103)].map(|(frame, half)| (frame, (half << 32).into())));
         discard_old_reports(&mut replica, 2 * FRAME_CAPACITY);
         assert_eq!(replica.iter_attachments().count(), 0);
+    }
+
+    #[test]
+    fn attachment_of_an_earlier_release_has_no_high_halves() {
+        let attachment = [0, 64, 0xfe, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 0xff, 4, 1, 2, 3, 4, 2, 0, 5];
+        let OpenReports { seats, generation, batch } = OpenReports::decode_attachment(&attachment).unwrap();
+        assert_eq!((seats, generation), (SeatSet(2), 5));
+        assert!(batch.iter().eq([(64, Checksum { folded: [1, 2, 3, 4], high_half: None })]));
     }
 }

@@ -165,8 +165,8 @@ impl<'a> RoomMessage<'a> {
                 let spare_bytes = MAX_RELAYED_BYTES - upstream.inputs.map_or(0, |runs| runs.bytes.len());
                 // Without checksums, their fixed fields leave room for the epoch.
                 let epoch_bytes = if upstream.receipt_epoch == 0 { 0 } else { Upstream::RECEIPT_EPOCH_BYTES };
-                upstream.checksums.take_if(|batch| batch.checksums.as_flattened().len() + epoch_bytes > spare_bytes);
-                let checksum_bytes = upstream.checksums.map_or(0, |batch| batch.checksums.as_flattened().len());
+                upstream.checksums.take_if(|batch| batch.count_variable_bytes() + epoch_bytes > spare_bytes);
+                let checksum_bytes = upstream.checksums.map_or(0, |batch| batch.count_variable_bytes());
                 // The length of the actions takes up to two bytes.
                 if checksum_bytes + epoch_bytes + upstream.actions.len() + 2 > spare_bytes {
                     upstream.actions = &[];
@@ -258,8 +258,13 @@ mod tests {
     fn a_relayed_message_with_the_largest_fields_keeps_its_receipt_and_fits() {
         let sender = Sender { seats: SeatSet(1), generation: 0, session_id: SessionId(1), claim_count: 1 };
         let receipt = Receipt { length: u32::MAX, hash: 1, tag: 2, epoch: u64::MAX };
-        let checksums =
-            ChecksumBatch { first_frame: u32::MAX, skipped_mask: u64::MAX, checksums: &[[3; 4]; 40], is_final: true };
+        let checksums = ChecksumBatch {
+            first_frame: u32::MAX,
+            skipped_mask: u64::MAX,
+            checksums: &[[3; 4]; 20],
+            high_halves: Some(&[[6; 4]; 20]),
+            is_final: true,
+        };
         for input_bytes in 800..1100 {
             let mut upstream = Upstream {
                 acknowledged_length: u32::MAX,

@@ -153,6 +153,7 @@ struct DesyncedSession<'a> {
     stats: Stats,
     edit_snapshot: fn(&mut Vec<u8>),
     desync_frame: Option<u32>,
+    desync_mask: u64,
     has_checksum: fn(u32) -> bool,
 }
 
@@ -193,7 +194,7 @@ impl RequestSource for DesyncedSession<'_> {
     fn report_checksum(&mut self, frame: u32, checksum: u64) {
         if (self.has_checksum)(frame) {
             let is_desynced = self.desync_frame.is_some_and(|first| frame >= first);
-            self.session.report_checksum(frame, checksum ^ u64::from(is_desynced));
+            self.session.report_checksum(frame, checksum ^ if is_desynced { self.desync_mask } else { 0 });
             self.session.retain_state(frame, &[is_desynced.into()]).unwrap();
         }
     }
@@ -234,6 +235,8 @@ pub struct Player {
     pub press_counts: PressCounts,
     /// From this frame on, the game reports wrong checksums.
     pub desync_frame: Option<u32>,
+    /// The bits in which those checksums are wrong.
+    pub desync_mask: u64,
     /// Whether the game answers the request for a frame's checksum.
     pub has_checksum: fn(u32) -> bool,
     /// Pads or falsifies each serialized state.
@@ -301,6 +304,7 @@ impl Player {
             press_probability: None,
             press_counts: PressCounts::default(),
             desync_frame: None,
+            desync_mask: 1,
             has_checksum: |_| true,
             edit_snapshot: |_| {},
             stats: Stats::default(),
@@ -438,6 +442,7 @@ impl Player {
             session: &mut self.session,
             simulated_command_counts: &mut self.simulated_command_counts,
             desync_frame: self.desync_frame,
+            desync_mask: self.desync_mask,
             has_checksum: self.has_checksum,
         };
         self.game.handle_requests(&mut source, |frame, inputs, state| {

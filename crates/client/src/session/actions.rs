@@ -111,9 +111,16 @@ impl Session {
         }
     }
 
-    /// Returns whether the room still needs a message of a session that leaves: its departure, or its outcome.
+    /// Returns whether the room still needs a message of a session that leaves: its departure, its outcome, or its
+    /// checksum of the last frame.
     pub(super) fn is_departure_pending(&self) -> bool {
-        !self.is_spectator() && (!self.log.has_all_frames() || (self.has_unlogged_outcome() && !self.log.has_ended()))
+        let has_pending_report = || self.has_unlogged_outcome() || self.has_last_checksum();
+        !self.is_spectator() && (!self.log.has_all_frames() || (has_pending_report() && !self.log.has_ended()))
+    }
+
+    /// Returns whether the game has reported the checksum of the newest received frame.
+    pub(super) fn has_last_checksum(&self) -> bool {
+        self.log.get_frame_count().checked_sub(1).is_some_and(|frame| self.checksums.has_checksum(frame))
     }
 
     fn has_outcome(&self) -> bool {

@@ -255,11 +255,13 @@ impl Session {
     }
 
     /// Returns whether a leave that began at `start_us` ends unconfirmed. No seat expires in a pause, so it waits for the
-    /// pause timeout, unless the reconnect window has passed since `answer_us` and no outcome would be lost.
+    /// pause timeout, unless the reconnect window has passed since `answer_us` and no outcome or last
+    /// checksum would be lost.
     fn is_leave_overdue(&self, now_us: u64, start_us: u64, answer_us: u64) -> bool {
         let (duration_us, window_us) = (now_us.saturating_sub(start_us), self.settings.get_reconnect_window_us());
         let timeout_us = u64::from(self.get_pause_timeout_ms()) * 1000;
-        let may_have_expired = now_us >= answer_us + window_us && !self.has_unlogged_outcome();
+        let may_have_expired =
+            now_us >= answer_us + window_us && !self.has_unlogged_outcome() && !self.log.has_all_frames();
         duration_us >= window_us && (may_have_expired || duration_us >= timeout_us)
     }
 
@@ -301,7 +303,8 @@ impl Session {
             self.flush_older_checksums(round, base_message, datagrams, observer);
         }
         if self.log.has_all_frames() {
-            let checksums = (is_active && self.rollback.has_all_checksums()).then(|| self.checksums.get_final_batch());
+            let is_final = (is_active && self.rollback.has_all_checksums()) || (is_leaving && self.has_last_checksum());
+            let checksums = is_final.then(|| self.checksums.get_final_batch());
             return self.connections.send(
                 round,
                 &Upstream { checksums, actions: &actions, ..base_message },

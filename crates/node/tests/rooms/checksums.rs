@@ -1,9 +1,12 @@
 //! What a match's result says about the players' checksums.
 
+use std::cell::Cell;
+
 use framelog_client::{DatagramQueue, Event, Feature, Request, RequestSource, SeatSet, SessionConfig};
 use framelog_cluster::ChecksumAgreement::{self, Agreed, Disagreed, Unreported};
 use framelog_cluster::{ApiRequest, ApiResponse, RoomInfo};
-use framelog_testkit::{Execution, SETTINGS, World};
+use framelog_protocol::{History, Reader, Upstream};
+use framelog_testkit::{Execution, Player, SETTINGS, World};
 
 const FRAME_LIMIT: u32 = 200;
 const LAST_FRAME: u32 = FRAME_LIMIT - 1;
@@ -88,9 +91,60 @@ fn seat_that_drops_or_leaves_after_the_last_frame_is_silent_but_not_one_that_lef
     world.players[1].session.leave();
     run_until_frame_count(&mut world, FRAME_LIMIT - 2);
     world.players[2].set_link_up(false);
+    world.players[3].has_checksum = |frame| frame < LAST_FRAME;
     run_until_frame_count(&mut world, FRAME_LIMIT);
     world.players[3].session.leave();
     assert_verdict(&mut world, (Unreported, &[], &[2, 3]));
+}
+
+#[test]
+fn a_leave_after_the_last_frame_repeats_its_checksum() {
+    for (desync_frame, expected) in [(None, (Agreed, &[][..], &[][..])), (Some(LAST_FRAME), (Disagreed, &[0], &[]))] {
+        let mut world = create_match();
+        world.players[0].desync_frame = desync_frame;
+        run_until_frame_count(&mut world, FRAME_LIMIT - 1);
+        world.players[0].uplink.is_blocked = [true; 3];
+        run_until_frame_count(&mut world, FRAME_LIMIT);
+        world.players[0].session.leave();
+        world.run_for_ms(300);
+        world.players[0].set_link_up(true);
+        world.run_for_ms(1000);
+        assert!(world.players[0].session.is_closed());
+        assert_verdict(&mut world, expected);
+    }
+}
+
+#[test]
+#[should_panic(expected = "left == right")]
+fn known_issue_seat_whose_leave_crosses_the_last_frame_is_silent() {
+    let mut world = create_match();
+    run_until_frame_count(&mut world, FRAME_LIMIT - 2);
+    world.players[3].session.leave();
+    assert_verdict(&mut world, (Agreed, &[], &[]));
+}
+
+/// A difference that leaves the XOR of a checksum's halves unchanged.
+const BOTH_HALVES_MASK: u64 = 1 << 32 | 1;
+
+#[test]
+fn checksums_differ_in_all_64_bits_and_match_those_of_an_earlier_release() {
+    for (earlier_release_seats, desync_mask, expected) in [
+        (&[][..], BOTH_HALVES_MASK, (Disagreed, &[3][..], &[][..])),
+        (&[0], BOTH_HALVES_MASK, (Disagreed, &[3], &[])),
+        (&[0, 2], 0, (Agreed, &[], &[])),
+        (&[0, 1], 1 << 40, (Disagreed, &[3], &[])),
+        (&[3], 1, (Disagreed, &[3], &[])),
+    ] {
+        let mut world = create_match();
+        (world.players[3].desync_frame, world.players[3].desync_mask) = (Some(100), desync_mask);
+        for &seat in earlier_release_seats {
+            world.players[seat].edit_upstream =
+                Box::new(|message| message.checksums.iter_mut().for_each(|batch| batch.high_halves = None));
+        }
+        run_until_frame_count(&mut world, FRAME_LIMIT);
+        let room = assert_verdict(&mut world, expected);
+        assert_eq!(room.desync.map(|desync| desync.frame), (desync_mask != 0).then_some(100));
+    }
 }
 
 #[test]
@@ -245,11 +299,14 @@ fn a_restart_of_all_servers_keeps_the_seats_of_an_undecided_tie() {
 
 /// The last seat differs and leaves while seat 0 is offline, and `inject_fault` replaces the leader before seat 0 returns.
 fn check_comparison_after_leave(inject_fault: fn(&mut World)) {
-    for (seat_count, differing_seats) in [(2, &[0, 1][..]), (3, &[2])] {
+    for (seat_count, desync_mask, differing_seats) in
+        [(2, 1, &[0, 1][..]), (2, BOTH_HALVES_MASK, &[0, 1]), (3, 1, &[2])]
+    {
         let mut world = create_long_match(seat_count);
         run_until_frame_count(&mut world, 100);
         world.players[0].set_link_up(false);
         world.players[seat_count - 1].desync_frame = Some(110);
+        world.players[seat_count - 1].desync_mask = desync_mask;
         world.run_for_ms(500);
         world.players[seat_count - 1].session.leave();
         world.run_for_ms(100);
@@ -447,9 +504,54 @@ fn a_late_report_of_an_earlier_difference_lowers_the_first_frame() {
     run_until_frame_count(&mut world, 220);
     world.players[3].set_link_up(true);
     world.run_for_ms(2000);
-    let running_desync = Event::Desync { frame: 150, minority_seats: SeatSet(0b11000) };
-    assert!(world.players[0].events.contains(&running_desync), "snapshots differ from those of a released client");
+    assert!(world.players.iter().all(|player| list_desync_frames(player).last() == Some(&120)));
+    let snapshot_frame = get_snapshot_desync_frame(&world.players[0]);
+    assert_eq!(snapshot_frame, 150, "snapshots differ from those of a released client");
     assert_eq!(assert_verdict(&mut world, (Disagreed, &[3, 4], &[])).desync.unwrap().frame, 120);
+    world.run_for_ms(500);
+    assert_eq!(get_snapshot_desync_frame(&world.players[0]), 120, "a released client never learns the first frame");
+}
+
+fn list_desync_frames(player: &Player) -> Vec<u32> {
+    let get_frame = |event: &Event| if let Event::Desync { frame, .. } = event { Some(*frame) } else { None };
+    player.events.iter().filter_map(get_frame).collect()
+}
+
+fn get_snapshot_desync_frame(player: &Player) -> u32 {
+    let mut bytes = Vec::new();
+    player.session.get_history().unwrap().encode(&mut bytes);
+    History::decode(&mut Reader::new(&bytes)).unwrap().get_desync().unwrap().frame
+}
+
+/// Seat 2 differs from frame 150 on, during its outage of `outage_ms`.
+fn play_difference_in_outage(outage_ms: u64, edit_upstream: Box<dyn Fn(&mut Upstream)>) -> World {
+    let mut world = create_long_match(3);
+    world.players[2].desync_frame = Some(150);
+    run_until_frame_count(&mut world, 120);
+    world.players[2].set_link_up(false);
+    world.run_for_ms(outage_ms);
+    world.players[2].edit_upstream = edit_upstream;
+    world.players[2].set_link_up(true);
+    world.run_for_ms(3000);
+    world
+}
+
+#[test]
+fn the_first_desync_event_has_the_first_frame_although_its_batch_was_lost() {
+    let is_lost = Cell::new(false);
+    let drop_first_batch = move |message: &mut Upstream| {
+        message.checksums.take_if(|batch| batch.iter().any(|(frame, _)| frame == 150) && !is_lost.replace(true));
+    };
+    for player in &play_difference_in_outage(2500, Box::new(drop_first_batch)).players {
+        assert_eq!(list_desync_frames(player), [150]);
+    }
+}
+
+#[test]
+#[should_panic(expected = "left == right")]
+fn known_issue_desync_during_an_outage_of_over_256_frames_names_a_later_frame() {
+    let world = play_difference_in_outage(8000, Box::new(|_| {}));
+    assert_eq!(list_desync_frames(&world.players[0]).last(), Some(&150));
 }
 
 /// Each replica stores its own tally, so it must equal that of release `c8de75d`.

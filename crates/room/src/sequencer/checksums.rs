@@ -4,7 +4,7 @@ mod handover;
 
 use std::ops::Range;
 
-use framelog_protocol::{ChecksumBatch, Desync, End, EndReason, History, SeatSet, prefetch};
+use framelog_protocol::{Checksum, ChecksumBatch, Desync, End, EndReason, History, SeatSet, prefetch};
 use smallvec::SmallVec;
 
 use super::checksum_vote::{MissingReports, Partition, Vote};
@@ -14,7 +14,8 @@ use crate::checksum_handover::FRAME_CAPACITY;
 const MAX_TIE_COUNT: usize = 16;
 /// A client's batch covers a quarter of a second, and arrives a round trip after its last frame.
 const PREFETCHED_FRAME_COUNT: u32 = 20;
-/// A difference that names no seat after this much room time is logged without one. Connected games report sooner.
+/// A difference is logged after this much room time, even if it names no seat or an earlier report is missing. Connected
+/// games report, and repeat a lost batch, sooner.
 const DECISION_TIMEOUT_US: u64 = 400_000;
 
 #[derive(Debug)]
@@ -25,7 +26,7 @@ pub(super) struct ChecksumComparer {
     next_frame: u32,
     reporters: Box<[SeatSet; FRAME_CAPACITY as usize]>,
     /// One for each frame and token; a token's client reports one checksum for all its seats.
-    checksums: Box<[u32]>,
+    checksums: Box<[Checksum]>,
     /// The seats that have sent their final batch.
     final_seats: SeatSet,
     /// The seats that have been in a minority.
@@ -46,7 +47,7 @@ impl ChecksumComparer {
             groups: SmallVec::from_slice(groups),
             next_frame: history.get_frame_count().saturating_sub(FRAME_CAPACITY),
             reporters: Box::new([SeatSet::EMPTY; _]),
-            checksums: vec![0; groups.len() * FRAME_CAPACITY as usize].into(),
+            checksums: vec![Checksum::default(); groups.len() * FRAME_CAPACITY as usize].into(),
             final_seats: SeatSet::EMPTY,
             differing_seats: history.get_desync().map_or(SeatSet::EMPTY, |desync| desync.minority),
             ties: Vec::new(),
@@ -99,7 +100,7 @@ impl ChecksumComparer {
             {
                 self.decision_deadline_frame_count = 0;
                 let vote = Vote { history, differing_seats: self.differing_seats };
-                if !vote.can_win(&partition, seats) {
+                if partition.iter().any(|side| seats.is_subset(*side)) && !vote.can_win(&partition, seats) {
                     self.differing_seats.0 |= seats.0;
                 }
             }
@@ -135,11 +136,28 @@ impl ChecksumComparer {
         let logged_seats = history.get_desync().map_or(SeatSet::EMPTY, |desync| desync.minority);
         let minority = SeatSet(self.differing_seats.0 & !logged_seats.0);
         let is_overdue = !self.ties.is_empty() || history.get_frame_count() >= self.decision_deadline_frame_count;
-        let is_new = |frame: &u32| {
-            !minority.is_empty()
-                || history.get_desync().map_or(is_overdue, |logged| *frame < logged.frame && history.has_all_frames())
+        let logged_frame = history.get_desync().map(|desync| desync.frame);
+        let frame = self.desync_frame.into_iter().chain(logged_frame).min()?;
+        let is_new = match logged_frame {
+            None => is_overdue || (!minority.is_empty() && !self.has_missing_report_before(frame, history)),
+            Some(logged_frame) => !minority.is_empty() || frame < logged_frame || history.must_repeat_desync(),
         };
-        self.desync_frame.filter(is_new).map(|frame| Desync { frame, minority })
+        is_new.then_some(Desync { frame, minority })
+    }
+
+    /// Returns whether a token that has reported `frame` lacks the report before it, judging by the interval to its next
+    /// one. That batch may be lost, and show an earlier difference when it is repeated.
+    fn has_missing_report_before(&self, frame: u32, history: &History) -> bool {
+        let open_frames = self.get_open_frames(history);
+        let get_reporters = |frame: u32| match open_frames.contains(&frame) {
+            true => self.reporters[(frame % FRAME_CAPACITY) as usize],
+            false => SeatSet::EMPTY,
+        };
+        self.groups.iter().filter(|group| group.is_subset(get_reporters(frame))).any(|group| {
+            let next_frame = (frame + 1..open_frames.end).find(|frame| group.is_subset(get_reporters(*frame)));
+            let previous_frame = next_frame.and_then(|next_frame| frame.checked_sub(next_frame - frame));
+            previous_frame.map(get_reporters).is_some_and(|seats| !seats.is_empty() && !group.is_subset(seats))
+        })
     }
 
     /// Decides the remaining differences of the match in `history`, and returns its last entry.
@@ -173,16 +191,20 @@ impl ChecksumComparer {
         }
     }
 
-    /// Also returns the number of reports.
+    /// Also returns the number of reports. One without a high half that matches several sides is on none of them.
     fn partition_reports(&self, frame: u32) -> (Partition, usize) {
         let index = (frame % FRAME_CAPACITY) as usize;
         let reports = self.groups.iter().zip(&self.checksums[index * self.groups.len()..]);
-        let (mut sides, mut report_count) = (SmallVec::<[(u32, SeatSet); 4]>::new(), 0);
-        for (group, checksum) in reports.filter(|(group, _)| group.is_subset(self.reporters[index])) {
+        let reports = reports.filter(|(group, _)| group.is_subset(self.reporters[index]));
+        let full_reports = reports.clone().filter(|(_, checksum)| checksum.high_half.is_some());
+        let (mut sides, mut report_count) = (SmallVec::<[(Checksum, SeatSet); 4]>::new(), 0);
+        for (group, checksum) in full_reports.chain(reports.filter(|(_, checksum)| checksum.high_half.is_none())) {
             report_count += 1;
-            match sides.iter_mut().find(|(other, _)| other == checksum) {
-                Some((_, seats)) => seats.0 |= group.0,
-                None => sides.push((*checksum, *group)),
+            let mut matching_sides = sides.iter_mut().filter(|(other, _)| other.matches(*checksum));
+            match (matching_sides.next(), matching_sides.next()) {
+                (None, _) => sides.push((*checksum, *group)),
+                (Some((_, seats)), None) => seats.0 |= group.0,
+                (Some(_), Some(_)) => {}
             }
         }
         (sides.iter().map(|(_, seats)| *seats).collect(), report_count)

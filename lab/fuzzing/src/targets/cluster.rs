@@ -47,7 +47,13 @@ pub fn fuzz_client_messages(input: &[u8]) {
 pub(super) fn build_upstream_messages() -> Vec<Vec<u8>> {
     let request = Upstream { wants_entries: true, ..Upstream::default() };
     let inputs = Some(InputRuns { first_frame: 4, bytes: &[41, 1, 2, 3, 4, 6, 41, 5, 6, 7, 8] });
-    let checksums = Some(ChecksumBatch { first_frame: 1, skipped_mask: 2, checksums: &[[1; 4]; 5], is_final: false });
+    let checksums = Some(ChecksumBatch {
+        first_frame: 1,
+        skipped_mask: 2,
+        checksums: &[[1; 4]; 5],
+        high_halves: Some(&[[2; 4]; 3]),
+        is_final: false,
+    });
     let messages = [
         request,
         Upstream { is_playing: true, acknowledged_length: 8, wait_tolerance_2ms: 20, inputs, checksums, ..request },
