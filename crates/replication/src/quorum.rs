@@ -1,6 +1,6 @@
 //! Which sets of nodes may choose a leader. `docs/internals/replication.md` numbers the conditions.
 
-use framelog_protocol::{DecodeError, Member, MemberId, NodeId, Reader, Writer};
+use framelog_protocol::{BootId, DecodeError, Member, MemberId, NodeId, Reader, Writer};
 
 use crate::configuration::Configuration;
 use crate::status::{Status, read_variant};
@@ -67,6 +67,8 @@ pub(crate) struct QuorumOptions<'a> {
     /// The nodes that need not answer, because an operator has declared their disks destroyed.
     pub forgotten_ids: &'a [NodeId],
     pub counts_successors: bool,
+    /// Whether no recovery by all can have admitted a voter that the configuration names with an unknown boot.
+    pub counts_unknown_boots: bool,
     /// Whether a disk with nothing of the room is known not to have deleted it.
     pub is_deletion_excluded: bool,
 }
@@ -78,20 +80,23 @@ pub(crate) fn find_quorum(
     supporters: &[&Answer],
 ) -> Option<Quorum> {
     let find_answer = |id: MemberId| supporters.iter().find(|answer| answer.member.id.node_id == id.node_id);
-    let has_majority = |predicate: fn(&Answer, MemberId) -> bool| {
+    let has_majority = |predicate: &dyn Fn(&Answer, MemberId) -> bool| {
         configuration.has_majority(|voter_id| {
             find_answer(voter_id).is_some_and(|answer| {
                 (options.is_deletion_excluded || answer.status.position.length > 0) && predicate(answer, voter_id)
             })
         })
     };
-    if has_majority(|answer, voter_id| answer.member.id == voter_id) {
+    if has_majority(&|answer, voter_id| answer.member.id == voter_id) {
         Some(Quorum::Voters)
-    } else if options.counts_successors && has_majority(Answer::is_voter_or_successor) {
+    } else if options.counts_successors && has_majority(&Answer::is_voter_or_successor) {
         Some(Quorum::Successors)
     } else {
         let has_answered = |id: MemberId| find_answer(id).is_some() || options.forgotten_ids.contains(&id.node_id);
         let has_all_nodes = configuration.get_members().all(|voter| has_answered(voter.id));
-        (has_all_nodes && has_majority(|answer, voter_id| answer.status.covers(voter_id))).then_some(Quorum::AllNodes)
+        let has_log = |answer: &Answer, voter_id: MemberId| {
+            answer.status.covers(voter_id) && (options.counts_unknown_boots || voter_id.boot_id != BootId::UNKNOWN)
+        };
+        (has_all_nodes && has_majority(&has_log)).then_some(Quorum::AllNodes)
     }
 }

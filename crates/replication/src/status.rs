@@ -84,14 +84,13 @@ impl Status {
     }
 
     /// Returns whether the sender's disk received everything that `voter`, a boot of its node, has acknowledged. A node
-    /// that lost its disk and has copied only part of the log again did not. A voter that never ran has acknowledged
-    /// nothing.
+    /// that lost its disk and has copied only part of the log again did not. A voter with an unknown boot has
+    /// acknowledged nothing, but see [`QuorumOptions::counts_unknown_boots`](crate::quorum::QuorumOptions).
     pub fn covers(&self, voter: MemberId) -> bool {
         // The voter may have run on the copy of a diverged disk, after that disk had joined.
         let has_joined = self.has_joined && !self.is_disk_diverged;
-        voter.boot_id == BootId::UNKNOWN
-            || self.is_successor_of(voter)
-            || (!self.is_disk_outdated && (has_joined || self.disk_boots.contains(&(voter.boot_id.0 as u32))))
+        let has_voter_disk = voter.boot_id == BootId::UNKNOWN || self.disk_boots.contains(&(voter.boot_id.0 as u32));
+        self.is_successor_of(voter) || (!self.is_disk_outdated && (has_joined || has_voter_disk))
     }
 
     /// Returns whether the sender's disk is proven to have every synced write of `voter`, a boot of its node.

@@ -272,7 +272,7 @@ impl Replica {
         let is_election = self.can_start_election(quorum);
         let reason = if is_election {
             self.find_election_deferral(host)
-        } else if delay_end.is_none() && self.can_start_recovery(now_us, host) {
+        } else if delay_end.is_none() && self.can_start_recovery(now_us, quorum, host) {
             self.find_recovery_deferral(quorum, host)
         } else {
             let candidate = self.get_candidate();
@@ -319,6 +319,9 @@ impl Replica {
     }
 
     fn start_campaign(&mut self, ballot: Ballot, is_transfer: bool, host: &mut impl Host) {
+        if self.is_rival_generation_excluded() {
+            self.unopposed_epoch = ballot.epoch;
+        }
         self.raise_ballot(ballot, host);
         self.voted_for = Some(host.get_local().id);
         let candidate = self.get_candidate();

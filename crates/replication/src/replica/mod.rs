@@ -89,6 +89,8 @@ pub struct Replica {
     voted_for: Option<MemberId>,
     /// The highest ballot that another node has reported. This replica's next campaign exceeds it.
     highest_reported_ballot: Ballot,
+    /// The epoch of this boot's latest campaign that began while [`Self::is_rival_generation_excluded`] held, or 0.
+    unopposed_epoch: u64,
     recovery_delay: RecoveryDelay,
     has_client_contact: bool,
     proven_prefix: ProvenPrefix,
@@ -157,6 +159,7 @@ impl Replica {
             state,
             voted_for: None,
             highest_reported_ballot: Ballot::default(),
+            unopposed_epoch: 0,
             recovery_delay: RecoveryDelay::default(),
             has_client_contact: false,
             proven_prefix: ProvenPrefix::default(),

@@ -184,7 +184,7 @@ impl Replica {
         let quorum = self.find_quorum(host, |answer| self.is_supporter(answer));
         let cause = if self.find_missing_prefix().is_some_and(is_lacked_by_all) || is_ruled_out {
             LossCause::MissingPrefix
-        } else if quorum.is_some_and(|quorum| self.can_start_election(quorum) || !self.is_recovery_vetoed()) {
+        } else if quorum.is_some_and(|quorum| self.can_start_election(quorum) || !self.is_recovery_vetoed(quorum)) {
             return None;
         } else if self.iter_later_nodes().next().is_some() {
             // The status of an intact log may precede that move.

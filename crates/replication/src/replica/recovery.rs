@@ -10,7 +10,7 @@ use super::candidate::DeferralReason;
 use crate::deadline::Deadline;
 use crate::quorum::{Answer, Quorum};
 use crate::segment::Control;
-use crate::status::Activity;
+use crate::status::{Activity, Status};
 use crate::{Ballot, Host, RecoveryRule};
 
 /// How long after a restart players can present receipts: a probe interval and four round trips of a slow link.
@@ -60,16 +60,30 @@ impl Replica {
         ballot.get_generation() == self.log.get_last_position().ballot.get_generation()
     }
 
-    /// Returns whether some node has a leader or a better log, either of which rules out a recovery by this replica.
-    pub(super) fn is_recovery_vetoed(&self) -> bool {
+    /// Returns whether every known promise beyond the log's generation went to this boot, which would have the entry of a
+    /// recovery that it had won. Any other recovery by all may have committed without the node that has this log.
+    pub(super) fn is_rival_generation_excluded(&self) -> bool {
+        let ballot = self.get_highest_ballot();
+        self.is_log_generation(ballot) || ballot.epoch == self.unopposed_epoch
+    }
+
+    /// Returns whether some node has a leader or a better log that rules out a recovery with `quorum`. A majority has every
+    /// committed entry, so it only defers to a candidate's further entries, unless those are known to be committed.
+    pub(super) fn is_recovery_vetoed(&self, quorum: Quorum) -> bool {
         let position = self.log.get_last_position();
-        self.get_answers().iter().any(|answer| answer.status.has_leader(position) || answer.status.position > position)
+        let is_dispensable = |status: &Status| {
+            quorum != Quorum::AllNodes
+                && matches!(status.activity, Activity::Electable | Activity::Waiting)
+                && status.commit_length <= position.length
+        };
+        let mut statuses = self.get_answers().iter().map(|answer| &answer.status);
+        statuses.any(|status| status.has_leader(position) || (status.position > position && !is_dispensable(status)))
     }
 
     /// A promise that is not yet durable is not yet sent, so its candidate has had no chance to win.
-    pub(super) fn can_start_recovery(&self, now_us: u64, host: &impl Host) -> bool {
+    pub(super) fn can_start_recovery(&self, now_us: u64, quorum: Quorum, host: &impl Host) -> bool {
         self.storage.is_promise_durable()
-            && !self.is_recovery_vetoed()
+            && !self.is_recovery_vetoed(quorum)
             && !self.has_promised_better_log(now_us, self.log.get_last_position(), host)
     }
 
@@ -115,7 +129,8 @@ impl Replica {
     }
 
     pub(super) fn advance_recovery(&mut self, now_us: u64, host: &mut impl Host) {
-        if self.is_recovery_vetoed() {
+        let possible_quorum = self.find_quorum(host, |answer| self.may_vote(answer));
+        if self.is_recovery_vetoed(possible_quorum.unwrap_or(Quorum::AllNodes)) {
             return self.back_off(now_us, host);
         }
         let Some(quorum) = self.count_votes(host).filter(|quorum| self.is_quorum_allowed(*quorum)) else { return };

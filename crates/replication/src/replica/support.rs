@@ -36,8 +36,8 @@ impl Replica {
         let supporters: ArrayVec<&Answer, { MAX_ANSWER_COUNT + 1 }> =
             self.get_answers().iter().filter(|answer| predicate(answer)).chain([&own_answer]).collect();
         let counts_successors = self.is_log_generation(self.get_highest_ballot());
-        let options =
-            QuorumOptions { forgotten_ids: self.get_forgotten_ids(), counts_successors, is_deletion_excluded };
+        let (forgotten_ids, counts_unknown_boots) = (self.get_forgotten_ids(), self.is_rival_generation_excluded());
+        let options = QuorumOptions { forgotten_ids, counts_successors, counts_unknown_boots, is_deletion_excluded };
         find_quorum(&self.get_deciding_configuration()?, options, &supporters)
     }
 
@@ -83,7 +83,7 @@ impl Replica {
         let (position, local_rank) = (self.log.get_last_position(), configuration.get_rank(host.get_local().id));
         self.get_answers().iter().any(|Answer { member, status, .. }| {
             let wins_tie = status.position == position && configuration.get_rank(member.id) < local_rank;
-            // A recovery must use the best log, but an election need not.
+            // A recovery waits for the best log, but an election need not.
             let is_bypassed = activities == [Activity::Electable] && self.should_bypass_member(member.id, host);
             activities.contains(&status.activity) && (status.position > position || wins_tie) && !is_bypassed
         })

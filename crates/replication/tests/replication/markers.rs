@@ -74,6 +74,39 @@ fn a_recovery_whose_supporter_has_died_starts_again_with_the_third_node() {
     assert!(simulation.wait_for_commit() < 300);
 }
 
+#[test]
+fn a_better_log_that_cannot_lead_does_not_veto_two_successors() {
+    for (unreachable_index, is_one_way) in [(1, false), (2, false), (1, true), (2, true)] {
+        let mut simulation = Simulation::start(3);
+        simulation.isolate(1);
+        simulation.play_frames(5);
+        simulation.isolate(2);
+        simulation.play_frames(2);
+        simulation.cut_power(0);
+        (1..3).for_each(|index| simulation.kill(index));
+        simulation.is_link_down = Default::default();
+        simulation.is_link_down[unreachable_index][0] = true;
+        simulation.is_link_down[0][unreachable_index] = !is_one_way;
+        assert!(simulation.wait_for_commit() < 300, "node {unreachable_index}, is_one_way = {is_one_way}");
+        simulation.reconnect(0);
+        simulation.wait_until_settled();
+    }
+}
+
+#[test]
+fn a_log_with_further_committed_entries_vetoes_two_successors() {
+    let mut simulation = Simulation::start(3);
+    let record_counts = commit_without_node_1(&mut simulation);
+    simulation.cut_power(0);
+    simulation.kill(1);
+    // A marker that is restored with its disk, as from a memory snapshot, verifies that disk.
+    simulation.world.update_node(2, |node| node.host.synced_count = record_counts[2]);
+    simulation.kill(2);
+    simulation.reconnect(1);
+    (1..3).for_each(|index| simulation.is_link_down[index][0] = true);
+    simulation.assert_paused(&[1, 2]);
+}
+
 /// Commits five frames without node 1. Returns the record counts from before them.
 fn commit_without_node_1(simulation: &mut Simulation) -> [usize; 3] {
     let record_counts = [0, 1, 2].map(|index| simulation.get_record_count(index));

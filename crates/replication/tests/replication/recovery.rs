@@ -85,6 +85,65 @@ fn a_recovery_by_all_counts_the_node_of_a_voter_that_never_ran() {
     assert_eq!(simulation.get_recovery_rule(1), Some(RecoveryRule::AllNodes));
 }
 
+/// Returns a room whose node 2 is named with an unknown boot, and has just been reconnected beside a rebooted node 0.
+fn start_unknown_voter_beside_rebooted_node() -> Simulation {
+    let mut simulation = Simulation::new(3, 0);
+    simulation.world = World::with_boots(3, [1, 1, BootId::UNKNOWN.0]);
+    simulation.is_player_connected = false;
+    simulation.isolate(2);
+    simulation.play_frames(5);
+    simulation.cut_power(0);
+    simulation.reconnect(2);
+    simulation
+}
+
+/// Wipes all nodes but `index`, whose log still names the unknown boot.
+fn assert_lost_after_two_wipes(simulation: &mut Simulation, index: usize) {
+    assert!(simulation.world.checker.get_commit_length() > simulation.get_replica(index).get_log().get_length());
+    (0..3).filter(|other| *other != index).for_each(|other| simulation.restart(other, 0));
+    simulation.reconnect(index);
+    simulation.assert_paused(&[index]);
+    assert!(simulation.world.find_loss().is_some());
+}
+
+#[test]
+fn an_unknown_voter_is_no_log_after_a_promise_to_a_recovery_that_may_have_admitted_it() {
+    for is_restarted in [false, true] {
+        let mut simulation = start_unknown_voter_beside_rebooted_node();
+        simulation.wait_until(|simulation| simulation.get_replica(1).is_leader());
+        simulation.isolate(0);
+        simulation.play_frames(5);
+        if is_restarted {
+            simulation.cut_power(0);
+        }
+        assert_lost_after_two_wipes(&mut simulation, 0);
+    }
+}
+
+#[test]
+fn an_unknown_voter_is_no_log_for_a_candidate_that_has_lost_its_unsynced_recovery_entry() {
+    let mut simulation = start_unknown_voter_beside_rebooted_node();
+    simulation.wait_until(|simulation| simulation.get_replica(1).is_leader());
+    simulation.restart_with(1, |_| ());
+    simulation.sync_duration_ms[1] = 60_000;
+    simulation.play_frames(5);
+    simulation.isolate(1);
+    simulation.cut_power(1);
+    simulation.sync_duration_ms[1] = 1;
+    assert_lost_after_two_wipes(&mut simulation, 1);
+}
+
+#[test]
+fn an_unknown_voter_still_counts_after_a_failed_attempt_of_the_same_candidate() {
+    let mut simulation = start_unknown_voter_beside_rebooted_node();
+    simulation.restart(0, 0);
+    simulation.wait_until(|simulation| simulation.get_replica(1).get_ballot().epoch > 0);
+    let first_ballot = simulation.get_replica(1).get_ballot();
+    simulation.cut_power(2);
+    assert_eq!(simulation.wait_until_settled(), 1);
+    assert!(simulation.get_replica(1).get_ballot() > first_ballot);
+}
+
 #[test]
 fn an_uncommitted_move_does_not_replace_two_empty_disks() {
     let mut simulation = Simulation::start(4);
