@@ -36,8 +36,9 @@ pub struct StuckReplica {
 pub struct LossVerdict {
     /// No other replica has a longer committed prefix than the local one.
     pub has_longest_prefix: bool,
-    /// A client's contact would still start a recovery, so no client may be refused.
-    pub needs_client: bool,
+    /// A member may have deleted the room, which may thus have ended or moved long ago. The verdict then holds only
+    /// once no server has more, and the registry lists the room as lost.
+    pub may_be_obsolete: bool,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -113,6 +114,13 @@ pub(crate) fn find_longest_record(archive: &Archive, room_id: RoomId) -> Option<
 }
 
 impl State {
+    /// Like [`Host::get_stuck_replica`](crate::Host::get_stuck_replica), without a verdict that does not hold yet.
+    pub fn find_stuck_replica(&self, context: &Context, room_id: RoomId) -> Option<StuckReplica> {
+        let mut replica = context.host.get_stuck_replica(room_id)?;
+        replica.verdict.take_if(|verdict| verdict.may_be_obsolete && !self.closed_rooms.is_listed_as_lost(room_id));
+        Some(replica)
+    }
+
     /// Returns `None` unless the room is known to be lost. Otherwise a partial replay has that many entries, or cannot.
     pub fn find_kept_length(&self, room_id: RoomId) -> Option<u32> {
         let local_length = find_longest_record(&self.archive, room_id).map(|(length, _)| length);
@@ -122,7 +130,7 @@ impl State {
 
     /// Returns `None` unless the local replica has a verdict, or a partial replay is the latest that this node knows.
     pub fn describe_lost_room(&mut self, context: &Context, room_id: RoomId) -> Option<Reply> {
-        let stuck_replica = context.host.get_stuck_replica(room_id);
+        let stuck_replica = self.find_stuck_replica(context, room_id);
         if stuck_replica.is_none() && context.host.has_replica(room_id) {
             return None;
         }
@@ -150,7 +158,7 @@ impl State {
         replay: Option<PartialReplay>,
         abandoned_length: u32,
     ) {
-        let Some(StuckReplica { commit_length, is_unreadable, verdict }) = context.host.get_stuck_replica(room_id)
+        let Some(StuckReplica { commit_length, is_unreadable, verdict }) = self.find_stuck_replica(context, room_id)
         else {
             return;
         };
@@ -192,9 +200,8 @@ impl State {
 
     /// Has the audit search for the room if the local replica has the longest prefix of a lost one.
     pub fn audit_stuck_replica(&mut self, context: &Context, room_id: RoomId) {
-        if context
-            .host
-            .get_stuck_replica(room_id)
+        if self
+            .find_stuck_replica(context, room_id)
             .and_then(|stuck| stuck.verdict)
             .is_some_and(|verdict| verdict.has_longest_prefix)
         {
@@ -209,6 +216,7 @@ impl State {
             return;
         }
         self.lost_rooms.prefix_lengths.remove(&room_id);
+        self.closed_rooms.forget_room(room_id);
         if self.lost_rooms.leaderless_room_ids.remove(&room_id) {
             self.result_checks.add_room(self.now_us, room_id);
         }

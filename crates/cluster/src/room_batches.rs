@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::archived_result::decode_result;
 use crate::directory::MAX_HOLDER_COUNT;
-use crate::lost_rooms::is_partial_replay;
+use crate::lost_rooms::{StuckReplica, is_partial_replay};
 use crate::message::Context;
 use crate::state::State;
 use crate::{MAX_MESSAGE_BYTES, RoomInfo, RoomPhase};
@@ -113,6 +113,7 @@ impl State {
     fn find_evidence(&self, context: &Context, room_id: RoomId) -> RoomEvidence {
         let host = &*context.host;
         let room = host.get_room(room_id).map(|room| (room.history.get_phase(), room.is_current, room.leader));
+        let has_verdict = |stuck: StuckReplica| stuck.verdict.is_some();
         match room {
             _ if self.archive.contains_room(room_id) && !is_partial_replay(&self.archive, room_id) => {
                 RoomEvidence::Phase(RoomPhase::Ended)
@@ -121,9 +122,9 @@ impl State {
             Some((Phase::Running, true, _)) => RoomEvidence::Phase(RoomPhase::Running),
             Some((Phase::Waiting, true, _)) => RoomEvidence::Phase(RoomPhase::Waiting),
             Some((_, _, Some(_))) => RoomEvidence::Leader,
-            _ if host.get_stuck_replica(room_id).is_some_and(|stuck| stuck.verdict.is_some()) => {
-                RoomEvidence::LossVerdict
-            }
+            _ if self.find_stuck_replica(context, room_id).is_some_and(has_verdict) => RoomEvidence::LossVerdict,
+            // This log cannot continue the room, which is lost unless another server has it.
+            _ if host.get_stuck_replica(room_id).is_some_and(has_verdict) => RoomEvidence::None,
             _ if host.has_replica(room_id) || self.recent_removals.contains_room(self.now_us, room_id) => {
                 RoomEvidence::Replica
             }

@@ -36,7 +36,7 @@ impl framelog_room_store::HistoryHost for HistoryHost<'_> {
     }
 
     fn find_tombstone(&self, room_id: RoomId) -> Option<&Tombstone> {
-        self.rooms.tombstones.get(&room_id).map(|slot| &slot.tombstone)
+        self.rooms.tombstones.get_unexpired(&room_id).map(|slot| &slot.tombstone)
     }
 
     fn update_prefix(&mut self, room_id: RoomId, update: PrefixUpdate) {

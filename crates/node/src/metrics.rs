@@ -19,7 +19,7 @@ pub struct NodeCounters {
     /// Replacements whose new member failed or made no progress.
     pub abandoned_replacement_total: u64,
     pub leadership_transfer_total: u64,
-    /// Replicas that were given up after a long time without a leader.
+    /// Replicas of lost rooms that were discarded at the end of the retention.
     pub abandoned_replica_total: u64,
     /// Times that a room had to wait before it sent to its players, because the send queue was full.
     pub deferred_delivery_total: u64,

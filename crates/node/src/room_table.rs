@@ -38,7 +38,7 @@ pub(crate) struct Slot {
     /// The room's status version that the cluster was last told of.
     pub reported_status_version: Option<u32>,
     pub length_samples: LengthSamples,
-    /// When the replica last had no leader, and no answer from a member that may have a log.
+    /// When a room without a leader was last not known to be lost, or an ended one last lacked a replica's report.
     pub silent_member_us: u64,
     /// The maintenance cycles in which players have played since this replica last heard one.
     pub unreached_cycle_count: u8,

@@ -18,10 +18,14 @@ pub(crate) struct TombstoneSlot {
 #[derive(Default)]
 pub(crate) struct Tombstones {
     slots: BTreeMap<RoomId, TombstoneSlot>,
-    /// Has each room of `slots`, at its expiry or earlier.
+    /// Has each room of `slots` that has not expired, at its expiry or earlier.
     expiries: BinaryHeap<Reverse<(u64, RoomId)>>,
+    /// The rooms of `slots` whose tombstones have expired, and stay because the deletion watermark cannot replace them.
+    permanent_room_ids: BTreeSet<RoomId>,
     /// The rooms of `slots` whose tombstones know of former members.
     notifying_room_ids: BTreeSet<RoomId>,
+    /// No tombstone expires before then.
+    min_expiry_us: u64,
     /// Where the pass over `notifying_room_ids` continues.
     next_notifying_id: Option<RoomId>,
 }
@@ -29,6 +33,10 @@ pub(crate) struct Tombstones {
 impl Tombstones {
     pub fn get(&self, room_id: &RoomId) -> Option<&TombstoneSlot> {
         self.slots.get(room_id)
+    }
+
+    pub fn get_unexpired(&self, room_id: &RoomId) -> Option<&TombstoneSlot> {
+        self.slots.get(room_id).filter(|_| !self.permanent_room_ids.contains(room_id))
     }
 
     pub fn get_mut(&mut self, room_id: &RoomId) -> Option<&mut TombstoneSlot> {
@@ -55,12 +63,13 @@ impl Tombstones {
 
     pub fn remove(&mut self, room_id: &RoomId) -> Option<TombstoneSlot> {
         self.notifying_room_ids.remove(room_id);
+        self.permanent_room_ids.remove(room_id);
         self.slots.remove(room_id)
     }
 
     /// Call it after the tombstone has handled a message.
     pub fn index_former_members(&mut self, room_id: RoomId) {
-        if self.slots.get(&room_id).is_some_and(|slot| slot.tombstone.has_former_members()) {
+        if self.get_unexpired(&room_id).is_some_and(|slot| slot.tombstone.has_former_members()) {
             self.notifying_room_ids.insert(room_id);
         }
     }
@@ -73,15 +82,23 @@ impl Tombstones {
         Some((room_id, &self.slots[&room_id].tombstone))
     }
 
-    /// Removes and returns a tombstone that has expired by `now_us`.
+    pub fn postpone_all_expiries(&mut self, min_expiry_us: u64) {
+        self.min_expiry_us = min_expiry_us;
+    }
+
+    /// Removes and returns a deletable tombstone that has expired by `now_us`.
     pub fn pop_expired(&mut self, now_us: u64) -> Option<(RoomId, TombstoneSlot)> {
         while let Some(&Reverse((due_us, room_id))) = self.expiries.peek()
-            && due_us <= now_us
+            && due_us.max(self.min_expiry_us) <= now_us
         {
             self.expiries.pop();
-            match self.slots.get(&room_id).map(|slot| slot.expiry_us) {
-                Some(expiry_us) if expiry_us > now_us => self.expiries.push(Reverse((expiry_us, room_id))),
-                Some(_) => return Some((room_id, self.remove(&room_id)?)),
+            match self.slots.get(&room_id) {
+                Some(slot) if slot.expiry_us > now_us => self.expiries.push(Reverse((slot.expiry_us, room_id))),
+                Some(slot) if slot.tombstone.is_deletable() => return Some((room_id, self.remove(&room_id)?)),
+                Some(_) => {
+                    self.notifying_room_ids.remove(&room_id);
+                    self.permanent_room_ids.insert(room_id);
+                }
                 None => {}
             }
         }

@@ -1,7 +1,5 @@
 //! What a replica without a leader waits for, and how it learns that its room has ended elsewhere or is closed.
 
-use std::collections::BTreeSet;
-
 use framelog_cluster::{Cluster, LossVerdict, StuckReplica};
 use framelog_protocol::{MemberId, NodeId, RoomId};
 use framelog_replication::{LossCause, PrefixStatus, Recoverability, Replica};
@@ -19,36 +17,13 @@ const BATCH_INTERVAL_US: u64 = 500_000;
 pub(crate) struct LeaderlessRooms {
     next_search_us: u64,
     batch_index: usize,
-    /// The restored replicas that a complete drain left on the disk, until they have a leader again.
-    drained_room_ids: BTreeSet<RoomId>,
 }
 
 impl LeaderlessRooms {
-    pub fn set_drained_rooms(&mut self, room_ids: impl Iterator<Item = RoomId>) {
-        self.drained_room_ids = room_ids.collect();
-    }
-
-    /// Returns the drained replicas that no member is left to recover with. Their records may have expired.
-    fn take_obsolete_drained_rooms(&mut self, view: NodeView, cluster: &Cluster) -> Vec<RoomId> {
-        let mut obsolete_ids = Vec::new();
-        self.drained_room_ids.retain(|room_id| {
-            let Some(room) = view.rooms.find_summary(*room_id).map(|summary| summary.room) else { return false };
-            let replica = room.get_replica();
-            let is_obsolete = is_stuck_without_leader(view.now_us, room)
-                && is_beyond_recovery(view, cluster, replica)
-                // The drain has left the log of a lost room too, which a disk that turns up may recover with.
-                && cluster.find_kept_length(*room_id).is_none();
-            obsolete_ids.extend(is_obsolete.then_some(*room_id));
-            replica.get_leader().is_none() && room.get_ended_us().is_none()
-        });
-        obsolete_ids
-    }
-
     /// Discards the replicas that have missed the end of their room. No tombstone tells them after a deploy with empty disks.
     pub fn advance(&mut self, view: NodeView, cluster: &mut Cluster) -> Vec<Action> {
-        let mut obsolete_ids = self.take_obsolete_drained_rooms(view, cluster);
         let mut actions = Vec::new();
-        while let Some(room_id) = obsolete_ids.pop().or_else(|| cluster.poll_archived_room()) {
+        while let Some(room_id) = cluster.poll_archived_room() {
             if view
                 .rooms
                 .find_summary(room_id)
@@ -83,7 +58,7 @@ impl LeaderlessRooms {
             let is_obsolete = replica.is_log_obsolete(local_id)
                 || cluster.has_record_expired(room_id)
                     && summary.room.lacks_leader_and_end()
-                    && is_beyond_recovery(view, cluster, replica);
+                    && find_silent_member(cluster, local_id, replica).is_none();
             if is_obsolete { actions.push(Action::DiscardReplica(room_id)) } else { room_ids.push(room_id) }
         }
         let batch = room_ids.chunks(MAX_SEARCH_COUNT).nth(self.batch_index).unwrap_or_default();
@@ -96,7 +71,7 @@ impl LeaderlessRooms {
 }
 
 /// Returns the node of a member that has not answered `replica`, which is on the node `local_id`.
-pub fn find_silent_member(cluster: &Cluster, local_id: NodeId, replica: &Replica) -> Option<NodeId> {
+pub(crate) fn find_silent_member(cluster: &Cluster, local_id: NodeId, replica: &Replica) -> Option<NodeId> {
     replica.get_members().map(|member| member.id.node_id).find(|&node_id| {
         node_id != local_id
             && !cluster.get_member(node_id).is_some_and(|member| replica.has_answer(member.id))
@@ -109,12 +84,6 @@ pub(crate) fn has_left_for_good(cluster: &Cluster, node_id: NodeId) -> bool {
     cluster.has_node_departed(node_id) && cluster.count_staying_servers() >= 3
 }
 
-/// Returns whether a replica that is stuck without a leader awaits neither a member nor a client.
-fn is_beyond_recovery(view: NodeView, cluster: &Cluster, replica: &Replica) -> bool {
-    replica.get_recoverability() != Some(Recoverability::NeedsClient)
-        && find_silent_member(cluster, view.get_local().id.node_id, replica).is_none()
-}
-
 fn is_stuck_without_leader(now_us: u64, room: &Room) -> bool {
     let replica = room.get_replica();
     room.get_leaderless_since_us().is_some_and(|since_us| now_us >= since_us + SEARCH_INTERVAL_US)
@@ -124,13 +93,12 @@ fn is_stuck_without_leader(now_us: u64, room: &Room) -> bool {
             || replica.get_loss().is_some())
 }
 
-/// Returns `None` unless `room`, which is on the member `local_id`, is stuck without a leader. A room whose other
-/// members may have deleted their tombstones has most likely ended long ago, and gets no verdict.
+/// Returns `None` unless `room`, which is on the member `local_id`, is stuck without a leader.
 pub fn describe_stuck_replica(now_us: u64, local_id: MemberId, room: &Room) -> Option<StuckReplica> {
     let replica = room.get_replica();
-    let verdict = replica.get_loss().filter(|loss| loss.cause != LossCause::PossiblyDeleted).map(|loss| LossVerdict {
+    let verdict = replica.get_loss().map(|loss| LossVerdict {
         has_longest_prefix: loss.holder_id == local_id,
-        needs_client: loss.cause == LossCause::NeedsClient,
+        may_be_obsolete: loss.cause == LossCause::PossiblyDeleted,
     });
     let is_unreadable = replica.get_log().get_prefix_status() == PrefixStatus::Unavailable;
     is_stuck_without_leader(now_us, room).then(|| StuckReplica {
@@ -144,10 +112,17 @@ pub fn describe_stuck_replica(now_us: u64, local_id: MemberId, room: &Room) -> O
 /// unless nothing is known to be committed, so that the directory lacks the room.
 pub fn must_refuse_clients(now_us: u64, cluster: &Cluster, room_id: RoomId, room: &Room) -> bool {
     room.get_replica().get_loss().is_some_and(|loss| {
-        matches!(loss.cause, LossCause::DamagedDisks | LossCause::MissingPrefix)
-            && is_stuck_without_leader(now_us, room)
-            && (loss.commit_length == 0 || cluster.find_kept_length(room_id).is_some())
+        let is_unregistered = loss.commit_length == 0 && loss.cause != LossCause::PossiblyDeleted;
+        is_stuck_without_leader(now_us, room) && (is_unregistered || cluster.find_kept_length(room_id).is_some())
     })
+}
+
+/// Returns whether `room` is reported as lost, and no recovery has become possible since.
+pub fn is_room_lost(now_us: u64, cluster: &Cluster, room_id: RoomId, room: &Room) -> bool {
+    // A verdict ends when a member falls silent. Silence alone does not show that the room is still lost.
+    let is_unrecoverable = room.get_replica().get_recoverability() == Some(Recoverability::Unrecoverable);
+    must_refuse_clients(now_us, cluster, room_id, room)
+        || is_unrecoverable && cluster.find_kept_length(room_id).is_some()
 }
 
 /// Returns whether `room` is lost, and a partial replay has all that is known to be committed. That outlasts the

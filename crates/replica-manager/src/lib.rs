@@ -26,7 +26,7 @@ mod view;
 
 pub use action::Action;
 pub use drain::DrainError;
-pub use leaderless_rooms::{describe_stuck_replica, find_silent_member, must_refuse_clients};
+pub use leaderless_rooms::{describe_stuck_replica, is_room_lost, must_refuse_clients};
 pub use manager::ReplicaManager;
 pub use message::RepairMessage;
 pub use readiness::{ReadinessBlocker, ReadinessError};

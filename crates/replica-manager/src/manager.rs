@@ -97,11 +97,6 @@ impl ReplicaManager {
         self.drain.record_move(now_us);
     }
 
-    /// Takes in that the run which stored the replicas `room_ids` completed its drain, so that no room needs their logs.
-    pub fn set_drained_rooms(&mut self, room_ids: impl Iterator<Item = RoomId>) {
-        self.leaderless_rooms.set_drained_rooms(room_ids);
-    }
-
     /// Call it once. `view` and `cluster` must already show the drain.
     pub fn begin_drain(&mut self, view: NodeView, cluster: &Cluster) {
         self.drain.begin(view, cluster, &self.redundancy);

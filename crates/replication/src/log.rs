@@ -9,7 +9,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use framelog_protocol::{
-    CacheAligned, INITIAL_CHAIN_HASH, MemberId, Reader, Writer, extend_chain_hash, prefetch, prefetch_prefix,
+    BootId, CacheAligned, INITIAL_CHAIN_HASH, NodeId, Reader, Writer, extend_chain_hash, prefetch, prefetch_prefix,
     round_up_paged_capacity,
 };
 
@@ -213,8 +213,10 @@ impl Log {
         self.get_configurations(self.get_length()).next().map(|(_, configuration)| configuration)
     }
 
-    pub(crate) fn get_creation_times(&self) -> impl Iterator<Item = (MemberId, u64)> {
-        self.get_controls(1).flat_map(|(_, control)| control.get_creation_times())
+    /// Iterates over the admission times that the log records for `node_id`, each with the boot whose clock it is from.
+    pub(crate) fn get_admission_times(&self, node_id: NodeId) -> impl Iterator<Item = (BootId, u64)> {
+        let times = self.controls.iter().flat_map(|(_, control)| control.get_admission_times());
+        times.filter(move |(id, time)| id.node_id == node_id && *time > 0).map(|(id, time)| (id.boot_id, time))
     }
 
     /// Returns the nodes of the configuration in force after the first `commit_length` entries.

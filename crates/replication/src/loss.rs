@@ -11,10 +11,7 @@ pub enum LossCause {
     DamagedDisks,
     /// A receipt has proven a committed prefix that every member lacks.
     MissingPrefix,
-    /// One member has the log, and nothing shows whether the others missed the room or have deleted it. A recovery starts
-    /// once a client connects; see [`Replica::note_client_contact`](crate::Replica::note_client_contact).
-    NeedsClient,
-    /// One member has the log, and another may have deleted the room's tombstone. The room may have ended or moved.
+    /// A recovery needs a member that may have deleted the room's tombstone. The room may have ended or moved.
     PossiblyDeleted,
 }
 
@@ -36,9 +33,9 @@ impl Loss {
     }
 
     pub(crate) fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        use LossCause::{DamagedDisks, MissingPrefix, NeedsClient, PossiblyDeleted};
+        use LossCause::{DamagedDisks, MissingPrefix, PossiblyDeleted};
         Ok(Self {
-            cause: read_variant(reader, &[DamagedDisks, MissingPrefix, NeedsClient, PossiblyDeleted], "loss cause")?,
+            cause: read_variant(reader, &[DamagedDisks, MissingPrefix, PossiblyDeleted], "loss cause")?,
             holder_id: MemberId::decode(reader)?,
             commit_length: reader.read_varint()?,
         })

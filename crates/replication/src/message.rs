@@ -5,6 +5,7 @@ use framelog_protocol::{DecodeError, Member, Reader, Writer};
 
 use crate::ballot::Position;
 use crate::configuration::CommittedNodes;
+use crate::deletion::Admission;
 use crate::segment::Segment;
 use crate::status::Status;
 use crate::{Ballot, Envelope, Fragment, Handle, Host, MAX_MESSAGE_BYTES};
@@ -21,6 +22,7 @@ const REMOVAL: u8 = 8;
 const ACKNOWLEDGE_REMOVAL: u8 = 9;
 const CHECKPOINT: u8 = 16;
 const ACKNOWLEDGE_WITHOUT_PREFIX: u8 = 17;
+const FIRST_APPEND: u8 = 18;
 
 /// A stack buffer for one message or record.
 pub(crate) struct Buffer(pub ArrayVec<u8, MAX_MESSAGE_BYTES>);
@@ -51,6 +53,8 @@ pub(crate) enum Message<'a> {
         ballot: Ballot,
         previous_ballot: Ballot,
         segment: Segment<'a>,
+        /// It is sent only with entry 0.
+        admission: Admission,
     },
     /// The first `length` entries of the leader of `ballot` are durable at the sender.
     Acknowledge {
@@ -66,6 +70,7 @@ pub(crate) enum Message<'a> {
     Checkpoint {
         ballot: Ballot,
         fragment: Fragment<'a>,
+        admission: Admission,
     },
     /// The append at `start` did not match. The sender's log contains `hint` and cannot match beyond it.
     Reject {
@@ -95,6 +100,15 @@ pub(crate) enum Message<'a> {
 }
 
 impl<'a> Message<'a> {
+    /// Returns the admission of a message that can start a log.
+    pub fn get_admission(&self) -> Option<Admission> {
+        match self {
+            Self::Append { segment, admission, .. } if segment.start == 0 => Some(*admission),
+            Self::Checkpoint { admission, .. } => Some(*admission),
+            _ => None,
+        }
+    }
+
     #[inline(always)]
     pub fn send(&self, recipient: &Member, host: &mut impl Host) {
         let mut buffer = Buffer::new();
@@ -105,7 +119,13 @@ impl<'a> Message<'a> {
     #[inline(always)]
     fn encode(&self, writer: &mut impl Writer) {
         match self {
-            Self::Append { ballot, previous_ballot, segment } => {
+            Self::Append { ballot, segment, admission, .. } if segment.start == 0 => {
+                writer.write_u8(FIRST_APPEND);
+                ballot.encode(writer);
+                admission.encode(writer);
+                segment.encode(writer);
+            }
+            Self::Append { ballot, previous_ballot, segment, .. } => {
                 writer.write_u8(if previous_ballot == ballot { APPEND } else { APPEND_AFTER_OLDER_BALLOT });
                 ballot.encode(writer);
                 if previous_ballot != ballot {
@@ -113,9 +133,10 @@ impl<'a> Message<'a> {
                 }
                 segment.encode(writer);
             }
-            Self::Checkpoint { ballot, fragment } => {
+            Self::Checkpoint { ballot, fragment, admission } => {
                 writer.write_u8(CHECKPOINT);
                 ballot.encode(writer);
+                admission.encode(writer);
                 fragment.encode(writer);
             }
             Self::Acknowledge { ballot, length, commit_length, has_prefix, handle } => {
@@ -177,16 +198,24 @@ impl<'a> Message<'a> {
     #[inline(always)]
     fn decode(reader: &mut Reader<'a>) -> Result<Self, DecodeError> {
         Ok(match reader.read_u8()? {
-            tag @ (APPEND | APPEND_AFTER_OLDER_BALLOT) => {
+            tag @ (APPEND | APPEND_AFTER_OLDER_BALLOT | FIRST_APPEND) => {
                 let ballot = Ballot::decode(reader)?;
-                let previous_ballot = if tag == APPEND { ballot } else { Ballot::decode(reader)? };
+                let (previous_ballot, admission) = match tag {
+                    APPEND => (ballot, Admission::default()),
+                    FIRST_APPEND => (Ballot::default(), Admission::decode(reader)?),
+                    _ => (Ballot::decode(reader)?, Admission::default()),
+                };
                 let segment = Segment::decode(reader)?;
                 if previous_ballot > ballot || segment.control.as_ref().is_some_and(|control| control.ballot > ballot) {
                     return Err(DecodeError::Invalid("entry ballot: it exceeds the leader's"));
                 }
-                Self::Append { ballot, previous_ballot, segment }
+                Self::Append { ballot, previous_ballot, segment, admission }
             }
-            CHECKPOINT => Self::Checkpoint { ballot: Ballot::decode(reader)?, fragment: Fragment::decode(reader)? },
+            CHECKPOINT => Self::Checkpoint {
+                ballot: Ballot::decode(reader)?,
+                admission: Admission::decode(reader)?,
+                fragment: Fragment::decode(reader)?,
+            },
             tag @ (ACKNOWLEDGE | ACKNOWLEDGE_WITHOUT_PREFIX) => Self::Acknowledge {
                 has_prefix: tag == ACKNOWLEDGE,
                 ballot: Ballot::decode(reader)?,

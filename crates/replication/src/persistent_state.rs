@@ -5,6 +5,7 @@ use framelog_protocol::{DecodeError, Reader, Writer};
 use crate::Ballot;
 use crate::ballot::Position;
 use crate::configuration::CommittedNodes;
+use crate::status::read_variant;
 
 #[derive(Clone, Debug, Default, Hash)]
 #[repr(C)]
@@ -15,6 +16,8 @@ pub(crate) struct PersistentState {
     pub floor: Position,
     /// Whether the log has reached a committed entry that made this node a voter, and so everything committed before it.
     pub has_joined: bool,
+    /// Whether the deletion watermark cannot replace the tombstone, because this node may have no admission time.
+    pub is_undated: bool,
     /// The evidence that this node was removed, if it ever was.
     pub removal: Option<CommittedNodes>,
 }
@@ -30,16 +33,14 @@ impl PersistentState {
     pub fn encode(&self, writer: &mut impl Writer) {
         self.ballot.encode(writer);
         self.floor.encode(writer);
-        writer.write_bool(self.has_joined);
+        writer.write_u8(u8::from(self.has_joined) | u8::from(self.is_undated) << 1);
         CommittedNodes::encode_optional(self.removal.as_ref(), writer);
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
-        Ok(Self {
-            ballot: Ballot::decode(reader)?,
-            floor: Position::decode(reader)?,
-            has_joined: reader.read_bool()?,
-            removal: CommittedNodes::decode_optional(reader)?,
-        })
+        let (ballot, floor) = (Ballot::decode(reader)?, Position::decode(reader)?);
+        let flags = [(false, false), (true, false), (false, true), (true, true)];
+        let (has_joined, is_undated) = read_variant(reader, &flags, "state flags")?;
+        Ok(Self { ballot, floor, has_joined, is_undated, removal: CommittedNodes::decode_optional(reader)? })
     }
 }

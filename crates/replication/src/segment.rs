@@ -16,19 +16,19 @@ pub(crate) struct Control {
     pub configuration: Option<Box<Configuration>>,
     /// Set on the entry that starts an epoch.
     pub recovery_rule: Option<RecoveryRule>,
-    /// Set on entry 0: the logical time of each voter as the creator knew it, or 0.
-    pub creation_times: Option<Box<[u64; 3]>>,
+    /// The [admission time](crate::deletion) of each final voter that entry 0 or a joint configuration adds, or 0.
+    pub admission_times: Option<Box<[u64; 3]>>,
 }
 
 impl Control {
     pub fn new(ballot: Ballot, configuration: Option<Configuration>) -> Self {
-        Self { ballot, configuration: configuration.map(Box::new), recovery_rule: None, creation_times: None }
+        Self { ballot, configuration: configuration.map(Box::new), recovery_rule: None, admission_times: None }
     }
 
-    /// Iterates over the voters of entry 0, each with its logical time before the room's creation, or 0.
-    pub fn get_creation_times(&self) -> impl Iterator<Item = (MemberId, u64)> {
+    /// Iterates over the final voters, each with its admission time or 0.
+    pub fn get_admission_times(&self) -> impl Iterator<Item = (MemberId, u64)> {
         let voters = self.configuration.iter().flat_map(|configuration| configuration.get_members());
-        voters.map(|voter| voter.id).zip(self.creation_times.as_deref().copied().unwrap_or_default())
+        voters.map(|voter| voter.id).zip(self.admission_times.as_deref().copied().unwrap_or_default())
     }
 
     /// Returns the entry's payload, unless it is entry 0. It holds the ballot so that equal chain hashes mean equal
@@ -42,11 +42,11 @@ impl Control {
     pub fn encode(&self, writer: &mut impl Writer) {
         self.ballot.encode(writer);
         RecoveryRule::encode_optional(self.recovery_rule, writer);
-        writer.write_u8(u8::from(self.configuration.is_some()) + u8::from(self.creation_times.is_some()));
+        writer.write_u8(u8::from(self.configuration.is_some()) + u8::from(self.admission_times.is_some()));
         if let Some(configuration) = &self.configuration {
             configuration.encode(writer);
         }
-        self.creation_times.iter().flat_map(|times| **times).for_each(|time| writer.write_varint(time));
+        self.admission_times.iter().flat_map(|times| **times).for_each(|time| writer.write_varint(time));
     }
 
     pub fn decode(reader: &mut Reader) -> Result<Self, DecodeError> {
@@ -54,11 +54,11 @@ impl Control {
         let recovery_rule = RecoveryRule::decode_optional(reader)?;
         let field_count = read_variant(reader, &[0, 1, 2], "control entry field count")?;
         let configuration = if field_count > 0 { Some(Box::new(Configuration::decode(reader)?)) } else { None };
-        let creation_times = match field_count {
+        let admission_times = match field_count {
             2 => Some(Box::new([reader.read_varint()?, reader.read_varint()?, reader.read_varint()?])),
             _ => None,
         };
-        Ok(Self { ballot, configuration, recovery_rule, creation_times })
+        Ok(Self { ballot, configuration, recovery_rule, admission_times })
     }
 }
 

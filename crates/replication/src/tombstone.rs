@@ -4,15 +4,14 @@
 use framelog_protocol::{Member, NodeId};
 
 use crate::configuration::CommittedNodes;
-use crate::deletion::may_have_deleted_room;
 use crate::former_members::FormerMembers;
 use crate::message::Message;
 use crate::persistent_state::PersistentState;
 use crate::record::{RecordType, write_state};
 use crate::status::{Activity, Status};
-use crate::{Ballot, Envelope, Host, Replica};
+use crate::{Envelope, Host, Replica};
 
-/// A retired replica. Keep it for as long as a past member of the room could still poll.
+/// A retired replica. Keep it until [`Host::get_deletion_watermark`] covers it, and for good unless [`Self::is_deletable`].
 #[derive(Clone, Debug, Hash)]
 pub struct Tombstone {
     state: Box<PersistentState>,
@@ -35,6 +34,11 @@ impl Tombstone {
         self.is_ended
     }
 
+    /// Returns whether the deletion watermark can replace this tombstone.
+    pub fn is_deletable(&self) -> bool {
+        !self.state.is_undated
+    }
+
     /// Returns the nodes of the newest committed configuration that is known to exclude this node.
     pub fn get_successor_ids(&self) -> &[NodeId] {
         self.state.removal.as_ref().map_or(&[], |removal| &removal.node_ids)
@@ -43,11 +47,14 @@ impl Tombstone {
     /// Answers a message. Returns a replica, which replaces the tombstone, if the room needs this node again.
     pub fn handle_message(&mut self, now_us: u64, envelope: Envelope, host: &mut impl Host) -> Option<Replica> {
         let needs_replica = match Message::open(&envelope)? {
+            message
+                if !self.state.has_joined
+                    && message.get_admission().is_some_and(|admission| !admission.is_valid(host)) =>
+            {
+                false
+            }
             Message::Append { ballot, segment, .. } => {
-                // Any later leader has asked for this node's status before it sends entry 0.
-                let is_outdated = ballot == Ballot::FIRST
-                    && segment.control.is_some_and(|control| may_have_deleted_room(&control, host));
-                envelope.is_for_this_boot && segment.start == 0 && ballot >= self.state.ballot && !is_outdated
+                envelope.is_for_this_boot && segment.start == 0 && ballot >= self.state.ballot
             }
             Message::Checkpoint { ballot, .. } => envelope.is_for_this_boot && ballot >= self.state.ballot,
             Message::RequestVote { ballot, position, .. } => ballot > self.state.ballot && position >= self.state.floor,

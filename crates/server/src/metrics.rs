@@ -209,7 +209,7 @@ const COUNTERS: &[MetricDefinition] = &[
     ("history_fetched_bytes", "Older entries received from other servers", |thread| thread.node.history_counters.fetched_byte_total),
     ("history_errors", "Failed writes and damaged reads of history files", |thread| thread.node.history_counters.error_total),
     ("lost_rooms", "Rooms that the result feed reports as lost with their disks; one thread counts each", |thread| thread.node.cluster.lost_room_total),
-    ("abandoned_replicas", "Replicas given up after a long time without a leader", |thread| thread.node.counters.abandoned_replica_total),
+    ("abandoned_replicas", "Replicas of lost matches discarded at the end of the retention", |thread| thread.node.counters.abandoned_replica_total),
     ("wal_written_bytes", "Bytes of WAL batches made durable", |thread| thread.wal.written_bytes.get()),
     ("client_received_datagrams", "Datagrams from clients", |thread| thread.event_loop.client.received_datagrams),
     ("client_received_bytes", "UDP payload bytes from clients", |thread| thread.event_loop.client.received_bytes),

@@ -88,10 +88,6 @@ impl ServerContext {
                 .open_files(self.clock.get_time_us(), &*self.data_directory.get_file_system(), &replay_path)
                 .with_context(|| format!("cannot open {}", replay_path.display()))
         })?;
-        let now_us = self.clock.get_time_us();
-        if self.data_directory.has_drained(thread_index, &mut node, now_us) {
-            node.mark_restored_rooms_drained();
-        }
         let notifier = handle.notifier.clone();
         let ((file_jobs, job_receiver), job_notifier) = (std::sync::mpsc::channel::<FileJob>(), notifier.clone());
         let file_system = UnreservedSpace(self.data_directory.get_file_system());

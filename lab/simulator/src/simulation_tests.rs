@@ -1,5 +1,6 @@
 //! Deploy steps whose next action depends on a server's readiness or exit, which a scenario file cannot express.
 
+mod absences;
 mod clock_jumps;
 mod degraded_recoveries;
 mod former_members;

@@ -16,6 +16,7 @@ mod development_cluster;
 mod directory;
 mod disk_faults;
 mod disk_markers;
+mod drained_logs;
 mod drains;
 mod earlier_release;
 mod faults;

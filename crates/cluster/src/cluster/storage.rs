@@ -32,6 +32,11 @@ impl Cluster {
         self.state.find_kept_length(room_id)
     }
 
+    /// Returns how long a new result or partial replay is kept.
+    pub fn get_retention_us(&self) -> u64 {
+        self.state.config.get_retention_us()
+    }
+
     /// Returns whether a write of the archive has just failed for lack of space.
     pub fn is_archive_disk_full(&self) -> bool {
         self.state.archive.is_disk_full()

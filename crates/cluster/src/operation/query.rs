@@ -320,26 +320,20 @@ impl RoomQuery {
     fn report_loss(&mut self, round: &mut Round, context: &mut Context) -> Option<Outcome> {
         let iter_losses = || {
             round.iter_replies().filter_map(|(holder, reply)| match reply {
-                Reply::Lost { verdict, replay, abandoned_length } => {
-                    Some((*holder, *verdict, *replay, *abandoned_length))
-                }
+                Reply::Lost { replay, abandoned_length, .. } => Some((*holder, *replay, *abandoned_length)),
                 _ => None,
             })
         };
-        let replays = iter_losses().filter_map(|(holder, _, replay, _)| Some((holder, replay?)));
+        let replays = iter_losses().filter_map(|(holder, replay, _)| Some((holder, replay?)));
         let longest = replays.max_by_key(|(holder, replay)| {
             (replay.length, replay.byte_count.is_some() && !self.failed_holders.contains(&holder.id), replay.record_id)
         });
         match (&self.kind, longest) {
             (QueryKind::Locate, _) => {
-                let recoverable =
-                    iter_losses().filter(|(_, verdict, ..)| verdict.is_some_and(|found| found.needs_client));
-                let addresses = Vec::from_iter(recoverable.map(|(holder, ..)| holder.client_address));
-                let location = if addresses.is_empty() { RoomLocation::Lost } else { RoomLocation::Nodes(addresses) };
                 let abandoned_length = iter_losses().map(|(.., length)| length).max().unwrap_or(0);
                 Some(Outcome::Lost {
                     room_id: self.room_id,
-                    location,
+                    location: RoomLocation::Lost,
                     replay: longest.map(|(_, replay)| replay),
                     abandoned_length,
                 })

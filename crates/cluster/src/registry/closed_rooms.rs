@@ -1,6 +1,6 @@
-//! Asks the registry whether the room of a replica without a leader still exists.
+//! Asks the registry whether the room of a replica without a leader still exists, or is lost.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use framelog_metadata::{Request, RequestResult, Response, RoomStatus};
 use framelog_protocol::RoomId;
@@ -16,6 +16,7 @@ pub(crate) struct ClosedRooms {
     next_checks_us: BTreeMap<RoomId, u64>,
     unsent_room_ids: Vec<RoomId>,
     closed_room_ids: Vec<RoomId>,
+    lost_room_ids: BTreeSet<RoomId>,
 }
 
 impl ClosedRooms {
@@ -37,6 +38,20 @@ impl ClosedRooms {
 
     pub(super) fn handle_result(&mut self, room_id: RoomId, result: RequestResult) {
         self.closed_room_ids.extend((result == Ok(Response::Room(RoomStatus::Closed))).then_some(room_id));
+        match result {
+            Ok(Response::Room(RoomStatus::Lost)) => _ = self.lost_room_ids.insert(room_id),
+            Ok(_) => self.forget_room(room_id),
+            Err(_) => {}
+        }
+    }
+
+    /// Returns whether the latest answer for the room was that it is lost.
+    pub fn is_listed_as_lost(&self, room_id: RoomId) -> bool {
+        self.lost_room_ids.contains(&room_id)
+    }
+
+    pub fn forget_room(&mut self, room_id: RoomId) {
+        self.lost_room_ids.remove(&room_id);
     }
 
     pub fn poll_closed_room(&mut self) -> Option<RoomId> {

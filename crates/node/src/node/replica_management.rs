@@ -46,12 +46,6 @@ impl Node {
         self.context.transport.flush();
     }
 
-    /// Takes in that the run which wrote the restored WAL completed its drain, so that no room needs one of its logs.
-    pub fn mark_restored_rooms_drained(&mut self) {
-        self.manager
-            .set_drained_rooms(self.rooms.iter().map(|slot| slot.room_id).chain(self.restorers.keys().copied()));
-    }
-
     pub(super) fn create_view(&self) -> NodeView<'_> {
         self.context.create_view(&self.rooms, &self.history)
     }

@@ -36,7 +36,7 @@ pub(super) struct Leader {
     pub half_count: u8,
     /// Whether a voter is suspected.
     is_degraded: bool,
-    /// Whether a membership change, a transfer or a loss of quorum may need attention.
+    /// Whether an admission, a membership change, a transfer or a loss of quorum may need attention.
     pub needs_administration: bool,
     pub administration: Box<Administration>,
 }
@@ -112,14 +112,18 @@ impl Replica {
         answers: &[Answer],
         host: &mut impl Host,
     ) {
-        debug_assert_eq!(control.ballot, self.state.ballot, "a leader's first entry has its ballot");
-        debug_assert!(self.storage.is_promise_durable(), "the promise of {:?} is not durable", control.ballot);
+        assert_eq!(control.ballot, self.state.ballot, "a leader's first entry has its ballot");
+        assert!(self.storage.is_promise_durable(), "the promise of {:?} is not durable", control.ballot);
         let (local, start) = (*host.get_local(), self.log.get_length());
         self.log.push_control(control.into(), payload);
         self.write_new_entries(start, host);
         let create_progress = |member: &Member| {
             let answer = answers.iter().find(|answer| answer.member.id == member.id);
-            Progress::new(*member, answer.map_or(start, |answer| self.log.get_match_bound(answer.status.position)))
+            Progress::new(
+                *member,
+                &self.log,
+                answer.map_or(start, |answer| self.log.get_match_bound(answer.status.position)),
+            )
         };
         let administration = Administration { local, replacement: None, transfer: None, quorum_loss: Deadline::NEVER };
         self.set_role(RoleState::Leader(Leader {
@@ -240,6 +244,7 @@ impl Replica {
     }
 
     fn advance_reconfiguration(&mut self, now_us: u64, host: &mut impl Host) {
+        let are_peers_admitted = self.advance_admissions(now_us, host);
         let is_membership_settled = self.advance_membership(now_us, host);
         self.advance_transfer(now_us, host);
         let RoleState::Leader(leader) = &mut self.role else { return };
@@ -247,7 +252,8 @@ impl Replica {
         if quorum_loss.is_due(now_us) {
             return self.become_candidate(now_us);
         }
-        leader.needs_administration = !is_membership_settled || transfer.is_some() || quorum_loss.is_armed();
+        leader.needs_administration =
+            !(are_peers_admitted && is_membership_settled) || transfer.is_some() || quorum_loss.is_armed();
     }
 
     pub(super) fn update_peer_liveness(&mut self, now_us: u64, host: &impl Host) {
@@ -262,9 +268,14 @@ impl Replica {
             }
         }
         leader.is_degraded = leader.peers.iter().any(|peer| peer.is_suspected && peer.half_mask != 0);
-        let is_suspected = |member_id| leader.peers.iter().any(|peer| peer.member.id == member_id && peer.is_suspected);
+        let is_unavailable = |member_id| {
+            leader
+                .peers
+                .iter()
+                .any(|peer| peer.member.id == member_id && (peer.is_suspected || peer.pending_admission.is_some()))
+        };
         let quorum_loss = &mut leader.administration.quorum_loss;
-        if configuration.has_majority(|member_id| !is_suspected(member_id)) {
+        if configuration.has_majority(|member_id| !is_unavailable(member_id)) {
             *quorum_loss = Deadline::NEVER;
         } else if !quorum_loss.is_armed() {
             let timeout_us = match host.is_suspicion_mutual() {

@@ -94,7 +94,7 @@ impl Replica {
         let RoleState::Leader(leader) = &mut self.role else { return Err(MembershipError::NotLeader) };
         // A leader that is no voter can add itself. It has no progress to track.
         if new.id != leader.get_local().id {
-            leader.peers.push(Progress::new(new, self.log.get_length()));
+            leader.peers.push(Progress::new(new, &self.log, self.log.get_length()));
         }
         leader.administration.replacement = Some(replacement);
         leader.needs_administration = true;
@@ -256,7 +256,7 @@ impl Replica {
         }
         let voters = *configuration.get_final_voters();
         if configuration.is_joint() {
-            self.append_configuration(now_us, Configuration::new(voters), host);
+            self.append_configuration(now_us, Configuration::new(voters), None, host);
             return false;
         }
         if let Some(replacement) = &leader.administration.replacement {
@@ -265,8 +265,10 @@ impl Replica {
                 |learner: &Progress| learner.is_caught_up(self.commit_length) && (learner.has_prefix || !needs_prefix);
             if learner.is_none_or(is_ready) {
                 let joint = Configuration::new_joint(voters, replacement.apply(&voters));
+                let learner_time = learner.map_or(0, |learner| learner.admission_time);
+                let times = voters.map(|voter| if voter.id == replacement.old_id { learner_time } else { 0 });
                 leader.administration.replacement = None;
-                self.append_configuration(now_us, joint, host);
+                self.append_configuration(now_us, joint, (learner_time > 0).then(|| Box::new(times)), host);
             }
             return false;
         }
@@ -280,13 +282,22 @@ impl Replica {
         is_voter
     }
 
-    fn append_configuration(&mut self, now_us: u64, configuration: Configuration, host: &mut impl Host) {
-        debug_assert!(self.is_current_leader(), "a leader changes the configuration before its first commit");
-        let control = Control::new(self.state.ballot, Some(configuration));
+    fn append_configuration(
+        &mut self,
+        now_us: u64,
+        configuration: Configuration,
+        admission_times: Option<Box<[u64; 3]>>,
+        host: &mut impl Host,
+    ) {
+        assert!(self.is_current_leader(), "a leader changes the configuration before its first commit");
+        self.append_control(Control { admission_times, ..Control::new(self.state.ballot, Some(configuration)) }, host);
+        self.apply_configuration(now_us, host);
+    }
+
+    pub(super) fn append_control(&mut self, control: Control, host: &mut impl Host) {
         let payload = control.get_payload();
         self.log.push_control(control.into(), &payload);
         self.write_new_entries(self.log.get_length() - 1, host);
-        self.apply_configuration(now_us, host);
     }
 
     /// Makes the leader count the voters of the newest configuration.

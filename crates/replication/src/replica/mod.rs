@@ -1,5 +1,6 @@
 //! One node's copy of a room's log, and the dispatch of its events to the module of its role.
 
+mod admission;
 mod append_buffer;
 mod attachments;
 mod candidate;
@@ -35,6 +36,7 @@ use self::storage::Storage;
 use crate::ballot::Position;
 use crate::configuration::{Configuration, has_distinct_servers};
 use crate::deadline::Deadline;
+use crate::deletion::UNDATED_ADMISSION_TIME;
 use crate::former_members::FormerMembers;
 use crate::message::Message;
 use crate::persistent_state::PersistentState;
@@ -94,8 +96,6 @@ pub struct Replica {
     recovery_delay: RecoveryDelay,
     has_client_contact: bool,
     proven_prefix: ProvenPrefix,
-    /// The voter for which this replica last stepped down, because it may have deleted the room.
-    empty_voter_id: Option<MemberId>,
     former_members: Option<Box<FormerMembers>>,
     /// See [`Self::set_encoded_notes`].
     notes: Vec<u8>,
@@ -122,8 +122,9 @@ impl Replica {
         }
         let state = PersistentState { ballot: Ballot::FIRST, ..PersistentState::default() };
         let mut replica = Self::start(now_us, state, host);
-        let creation_times = Some(Box::new(members.map(|member| host.get_logical_time(&member))));
-        let control = Control { creation_times, ..Control::new(Ballot::FIRST, Some(configuration)) };
+        let times = members.map(|member| host.get_logical_time(&member));
+        let admission_times = Some(Box::new(times.map(|time| if time == 0 { UNDATED_ADMISSION_TIME } else { time })));
+        let control = Control { admission_times, ..Control::new(Ballot::FIRST, Some(configuration)) };
         replica.become_leader(now_us, control, first_payload, &[], host);
         Ok(replica)
     }
@@ -163,7 +164,6 @@ impl Replica {
             recovery_delay: RecoveryDelay::default(),
             has_client_contact: false,
             proven_prefix: ProvenPrefix::default(),
-            empty_voter_id: None,
             former_members: None,
             notes: Vec::new(),
             attachments: Attachments::default(),
@@ -183,7 +183,10 @@ impl Replica {
         let Some(message) = Message::open(&envelope).filter(|_| !self.is_removed()) else { return };
         let sender = envelope.sender;
         match message {
-            Message::Append { ballot, previous_ballot, segment } => {
+            _ if self.log.get_length() == 0 && !self.accept_admission(message.get_admission(), host) => {
+                self.send_status(sender, host);
+            }
+            Message::Append { ballot, previous_ballot, segment, .. } => {
                 if envelope.is_for_this_boot && ballot >= self.state.ballot {
                     if self.follow_leader(now_us, sender, ballot, host) {
                         self.handle_append(sender, previous_ballot, &segment, host);
@@ -199,7 +202,9 @@ impl Replica {
                     peer.handle_acknowledgement(length, commit_length, has_prefix);
                 }
             }
-            Message::Checkpoint { ballot, fragment } if envelope.is_for_this_boot && ballot >= self.state.ballot => {
+            Message::Checkpoint { ballot, fragment, .. }
+                if envelope.is_for_this_boot && ballot >= self.state.ballot =>
+            {
                 self.handle_checkpoint_fragment(now_us, sender, ballot, fragment, host);
             }
             Message::Checkpoint { .. } => self.send_status(sender, host),
@@ -231,14 +236,14 @@ impl Replica {
         if !self.state.has_joined {
             self.record_committed_admission(host);
         }
-        debug_assert!(
+        assert!(
             (self.log.get_tail_start()..=self.log.get_length()).contains(&self.commit_length),
             "commit_length {} is outside the tail {}..={}",
             self.commit_length,
             self.log.get_tail_start(),
             self.log.get_length()
         );
-        debug_assert!(
+        assert!(
             self.log.get_last_position().ballot <= self.state.ballot,
             "the log ends at {:?}, above the ballot {:?}",
             self.log.get_last_position(),

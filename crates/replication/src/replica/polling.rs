@@ -3,11 +3,10 @@
 use framelog_protocol::{Member, MemberId, NodeId};
 
 use super::{Replica, RoleState};
+use crate::Host;
 use crate::configuration::CommittedNodes;
-use crate::deletion::Deletion;
 use crate::message::Message;
 use crate::status::{Activity, Status, Vote};
-use crate::{Ballot, Host};
 
 impl Replica {
     /// Has a replica without a leader poll the members that have restarted at another address than its log names, and
@@ -50,14 +49,17 @@ impl Replica {
         let is_peer = self.get_peer_lag(recipient_id).is_some();
         let is_member =
             |boot_id| self.get_members().any(|member| member.id == MemberId { boot_id, ..host.get_local().id });
+        let status = Status::from_state(&self.state, self.get_activity(host), is_member, host);
         Status {
+            // Every log has been admitted after the deletions that preceded it.
+            deletion_watermark: status.deletion_watermark.filter(|_| self.log.get_length() == 0),
             position: self.get_effective_position(),
             commit_length: self.commit_length,
             vote,
             committed_nodes: if is_peer { None } else { self.get_committed_nodes() },
             missing_prefix: self.find_missing_prefix(),
             loss: self.get_own_loss(),
-            ..Status::from_state(&self.state, self.get_activity(host), is_member, host)
+            ..status
         }
     }
 
@@ -93,23 +95,6 @@ impl Replica {
         }
     }
 
-    /// Returns whether this leader must not give the log to the sender of `status` yet. That voter may have deleted the
-    /// room while this node was paused, and only a later election shows that the room still exists.
-    fn needs_reelection(&self, sender_id: MemberId, status: &Status) -> bool {
-        let is_first_voter = || self.log.get_creation_times().any(|(member_id, _)| member_id == sender_id);
-        let is_voting_peer = || {
-            self.get_peer_lag(sender_id).is_some()
-                && (self.is_voter(sender_id) || (self.state.ballot == Ballot::FIRST && is_first_voter()))
-        };
-        let may_have_deleted = |voter_id| Deletion::from_status(status, voter_id, &self.log) == Deletion::Possible;
-        let is_earlier_boot = |id: &MemberId| id.node_id == sender_id.node_id && *id != sender_id && status.covers(*id);
-        let mut earlier_ids = self.get_members().map(|voter| voter.id).filter(is_earlier_boot);
-        self.is_leader()
-            && status.position.length == 0
-            && self.empty_voter_id != Some(sender_id)
-            && ((is_voting_peer() && may_have_deleted(sender_id)) || earlier_ids.any(may_have_deleted))
-    }
-
     pub(super) fn handle_status(&mut self, now_us: u64, sender: &Member, status: Status, host: &mut impl Host) {
         let is_electable = status.activity == Activity::Electable;
         self.check_leader_link(now_us, |leader_id| is_electable && leader_id != sender.id, host);
@@ -121,15 +106,13 @@ impl Replica {
         }
         let has_leader_resigned = matches!(&self.role, RoleState::Follower(follower) if follower.leader.id == sender.id)
             && status.activity != Activity::Leading
-            && status.ballot >= self.state.ballot;
+            // A leader that has deleted its tombstone has no ballot.
+            && (status.ballot >= self.state.ballot || status.deletion_watermark.is_some());
         // A member or learner with a higher ballot refuses this leader's appends.
         let is_outvoted = self.is_leader()
             && status.ballot > self.state.ballot
             && self.get_contacts().any(|contact| contact.id.node_id == sender.id.node_id);
-        if self.needs_reelection(sender.id, &status) {
-            self.empty_voter_id = Some(sender.id);
-            self.become_candidate(now_us);
-        } else if has_leader_resigned {
+        if has_leader_resigned {
             self.become_candidate(now_us);
         } else if is_outvoted {
             // At once, it would take the third vote before the rival's first append arrives. See
@@ -137,15 +120,16 @@ impl Replica {
             self.back_off(now_us, host);
         }
         match &mut self.role {
-            RoleState::Leader(leader) => match leader.find_peer(sender.id) {
-                // A peer that acknowledged entries and now has not even a tombstone has outlived the room.
-                Some(peer) if status.activity == Activity::Empty => {
+            RoleState::Leader(leader) => match (leader.find_peer(sender.id), status.deletion_watermark) {
+                (Some(_), Some(watermark)) => self.admit_peer(now_us, sender, &status, watermark, host),
+                // A peer that has acknowledged entries has at least a tombstone, so this status may be older than that.
+                (Some(peer), None) if status.activity == Activity::Empty => {
                     if peer.matched_length == 0 || status.position.length > 0 {
                         peer.restart();
                     }
                 }
-                Some(_) => {}
-                None => self.rejoin_restarted_node(now_us, sender, host),
+                (Some(_), None) => {}
+                (None, _) => self.rejoin_restarted_node(now_us, sender, host),
             },
             RoleState::Candidate(_) => {
                 self.highest_reported_ballot = self.highest_reported_ballot.max(status.ballot);

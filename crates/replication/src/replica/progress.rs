@@ -7,8 +7,10 @@
 
 use framelog_protocol::Member;
 
+use super::admission::PendingAdmission;
 use crate::ballot::Position;
 use crate::deadline::Deadline;
+use crate::deletion::{Admission, find_admission_time};
 use crate::message::Message;
 use crate::segment::Segment;
 use crate::timeouts::{Timeouts, URGENT_PROBE_INTERVALS_US, apply_backoff};
@@ -75,13 +77,16 @@ pub(super) struct Progress {
     timeouts: Timeouts,
     /// The urgent probes since the latest acknowledgement. It is valid only if `timeout_count` is not 0.
     urgent_probe_count: u8,
+    /// The [admission time](crate::deletion) that accompanies entry 0 and checkpoints, or 0.
+    pub admission_time: u64,
+    pub pending_admission: Option<PendingAdmission>,
 }
 
 const _: () = assert!(std::mem::offset_of!(Progress, member.zone) <= 64);
 
 impl Progress {
-    /// Returns the progress of a peer whose log is assumed to match up to `base_length`.
-    pub fn new(member: Member, base_length: u32) -> Self {
+    /// Returns the progress of a peer whose log is assumed to match `log` up to `base_length`.
+    pub fn new(member: Member, log: &Log, base_length: u32) -> Self {
         Self {
             matched_length: 0,
             base_length,
@@ -99,6 +104,8 @@ impl Progress {
             urgent_probe_count: 0,
             reply_timeout_us: Timeouts::default().get_reply_timeout_us() as u32,
             timeouts: Timeouts::default(),
+            admission_time: find_admission_time(member.id, log),
+            pending_admission: None,
             member,
         }
     }
@@ -198,6 +205,13 @@ impl Progress {
             (self.matched_length, self.acknowledged_commit_length) = (0, 0);
             self.probe_from(0);
         }
+    }
+
+    /// Like [`Self::restart`], with a later admission time. It also repeats what the peer has refused.
+    pub fn admit(&mut self, admission_time: u64) {
+        self.admission_time = admission_time;
+        (self.matched_length, self.acknowledged_commit_length, self.timeout_count) = (0, 0, 0);
+        self.probe_from(0);
     }
 
     /// Sends the peer an append now, unless its catch-up is waiting for the budget.
@@ -303,6 +317,11 @@ impl Progress {
         }
     }
 
+    #[cold]
+    fn get_admission(&self, source: &Source) -> Admission {
+        Admission { time: self.admission_time, floor: source.log.get_position(source.commit_length) }
+    }
+
     fn send_checkpoint(&mut self, now_us: u64, source: &Source, host: &mut impl Host) {
         let mut bytes = Vec::new();
         source.log.encode_checkpoint(&mut bytes);
@@ -310,7 +329,8 @@ impl Progress {
             self.is_probing = true;
             self.handle_sent(now_us, source, self.base_length, source.log.get_tail_start());
             for fragment in FragmentedValue::new(bytes).get_fragments(&Receipt::default()) {
-                Message::Checkpoint { ballot: source.ballot, fragment }.send(&self.member, host);
+                Message::Checkpoint { ballot: source.ballot, fragment, admission: self.get_admission(source) }
+                    .send(&self.member, host);
             }
         }
     }
@@ -364,7 +384,8 @@ impl Progress {
         {
             return;
         }
-        Message::Append { ballot: source.ballot, previous_ballot, segment }.send(&self.member, host);
+        let admission = if start == 0 { self.get_admission(source) } else { Admission::default() };
+        Message::Append { ballot: source.ballot, previous_ballot, segment, admission }.send(&self.member, host);
     }
 
     /// Returns whether `byte_count` may be sent now, and otherwise schedules a retry. A needed voter is not charged.

@@ -7,7 +7,6 @@ use framelog_protocol::{Member, MemberId, NodeId};
 
 use super::{Replica, RoleState};
 use crate::ballot::Position;
-use crate::deletion::Deletion;
 use crate::quorum::Answer;
 use crate::status::{Activity, Status};
 use crate::{Host, Loss, LossCause, ProvenPrefix};
@@ -18,15 +17,12 @@ pub enum Recoverability {
     /// A member's node has not answered.
     Unknown,
     Recoverable,
-    /// A recovery starts once a client connects. See [`Replica::note_client_contact`].
-    NeedsClient,
     /// All nodes have answered, and too few of them can have a log. No recovery uses this one.
     Unrecoverable,
 }
 
 impl Replica {
-    /// Notes that a client has connected. If entry 0 has no logical time for a member that knows nothing of the room, that
-    /// member is then assumed to have missed the creation, and not to have deleted its tombstone.
+    /// Notes that a client has connected, which shows that the room's creation was committed.
     pub fn note_client_contact(&mut self) {
         self.has_client_contact = true;
     }
@@ -146,10 +142,6 @@ impl Replica {
         let is_usable = |answer: &Answer| answer.status.activity != Activity::Empty || self.is_supporter(answer);
         if self.find_quorum(host, is_usable).is_some() {
             Recoverability::Recoverable
-        } else if self.find_deletion() == Deletion::Undated
-            && self.find_quorum_assuming(true, host, is_usable).is_some()
-        {
-            Recoverability::NeedsClient
         } else {
             Recoverability::Unrecoverable
         }
@@ -203,12 +195,10 @@ impl Replica {
             // Entry 0 dates no member that joined after this log's end.
             let may_have_deleted = |status: &Status| status.position.length == 0 && status.deletion_watermark.is_some();
             if statuses().any(may_have_deleted) { LossCause::PossiblyDeleted } else { LossCause::DamagedDisks }
+        } else if self.find_quorum_without_watermarks(&[], host, |_| true).is_none() {
+            LossCause::DamagedDisks
         } else {
-            match self.find_deletion() {
-                _ if self.find_quorum_assuming(true, host, |_| true).is_none() => LossCause::DamagedDisks,
-                Deletion::Undated => LossCause::NeedsClient,
-                Deletion::Excluded | Deletion::Possible => LossCause::PossiblyDeleted,
-            }
+            LossCause::PossiblyDeleted
         };
         let holder = answers().max_by_key(|answer| (answer.status.commit_length, Reverse(answer.member.id.node_id)))?;
         Some(Loss { cause, holder_id: holder.member.id, commit_length: holder.status.commit_length })

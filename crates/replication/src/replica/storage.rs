@@ -3,6 +3,7 @@
 use arrayvec::ArrayVec;
 
 use super::{Replica, RoleState};
+use crate::deletion::UNDATED_ADMISSION_TIME;
 use crate::message::Message;
 use crate::record::{RecordType, write_checkpoint, write_commit_length, write_entries, write_state};
 use crate::{Ballot, Host, MAX_NOTES_BYTES, Tombstone};
@@ -163,6 +164,10 @@ impl Replica {
         if is_ended || !self.is_removed() {
             self.state.floor = self.get_effective_position();
         }
+        let is_undated = |(_, time)| time == UNDATED_ADMISSION_TIME;
+        // A replica that has only voted does not know entry 0.
+        self.state.is_undated |= (self.log.get_length() == 0 && !self.state.has_joined)
+            || self.log.get_admission_times(host.get_local().id.node_id).any(is_undated);
         // No replica of an ended room remains to notify its former members.
         self.update_former_members(host);
         let tombstone = Tombstone::new(self.state, is_ended, self.former_members.filter(|_| is_ended));
@@ -211,7 +216,7 @@ impl Replica {
 
     /// Moves to a higher `ballot`. A new epoch is a promise that must survive a restart.
     pub(super) fn raise_ballot(&mut self, ballot: Ballot, host: &mut impl Host) {
-        debug_assert!(ballot > self.state.ballot, "{ballot:?} does not exceed {:?}", self.state.ballot);
+        assert!(ballot > self.state.ballot, "{ballot:?} does not exceed {:?}", self.state.ballot);
         let is_new_epoch = ballot.epoch > self.state.ballot.epoch;
         self.state.ballot = ballot;
         self.voted_for = None;

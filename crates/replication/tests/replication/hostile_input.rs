@@ -3,7 +3,9 @@
 use std::net::{Ipv6Addr, SocketAddr};
 
 use framelog_protocol::{Member, Zone};
-use framelog_replication::{Envelope, MAX_FIRST_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, Replica, Restorer, RoomState};
+use framelog_replication::{
+    BLOCK_ENTRY_COUNT, Envelope, MAX_FIRST_PAYLOAD_BYTES, MAX_PAYLOAD_BYTES, Replica, Restorer, RoomState,
+};
 use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -13,8 +15,15 @@ use crate::simulation::Simulation;
 use crate::world::Packet;
 
 /// Returns node states in every role and the messages between them, from a failover, a move and a recovery.
-fn collect_samples() -> (Vec<Node>, Vec<Packet>) {
+/// `has_checkpoints`: the logs start with a checkpoint, and node 3 has a deletion watermark.
+fn collect_samples(has_checkpoints: bool) -> (Vec<Node>, Vec<Packet>) {
     let mut simulation = Simulation::new(4, 0);
+    if has_checkpoints {
+        simulation.play_frames(BLOCK_ENTRY_COUNT as usize + 32);
+        (0..3).for_each(|index| simulation.world.flush(index));
+        assert!(simulation.get_replica(1).get_log().get_tail_start() > 0);
+        simulation.world.expire_other_room(3);
+    }
     let (mut nodes, mut packets) = (Vec::new(), Vec::new());
     for time_ms in 0..600 {
         match time_ms {
@@ -36,10 +45,11 @@ fn collect_samples() -> (Vec<Node>, Vec<Packet>) {
     (nodes, packets)
 }
 
-fn mutate(bytes: &[u8], random: &mut SmallRng) -> Vec<u8> {
+/// Changes up to two of the first `max_index` bytes, or the length.
+fn mutate(bytes: &[u8], max_index: usize, random: &mut SmallRng) -> Vec<u8> {
     let mut bytes = bytes.to_vec();
     for _ in 0..random.random_range(0..3) {
-        let index = random.random_range(0..bytes.len().min(24));
+        let index = random.random_range(0..bytes.len().min(max_index));
         match random.random_range(0..6) {
             0 => bytes.truncate(index + 1),
             1 => bytes[index] = random.random(),
@@ -54,11 +64,20 @@ fn mutate(bytes: &[u8], random: &mut SmallRng) -> Vec<u8> {
 
 #[test]
 fn mutated_messages_never_panic_in_any_role() {
-    let ((nodes, packets), random) = (collect_samples(), &mut SmallRng::seed_from_u64(1));
+    receive_mutated_messages(false, 24);
+}
+
+#[test]
+fn mutated_checkpoints_and_admissions_never_panic_in_any_role() {
+    [24, usize::MAX].into_iter().for_each(|max_index| receive_mutated_messages(true, max_index));
+}
+
+fn receive_mutated_messages(has_checkpoints: bool, max_index: usize) {
+    let ((nodes, packets), random) = (collect_samples(has_checkpoints), &mut SmallRng::seed_from_u64(1));
     for _ in 0..30_000 {
         let mut node = nodes.choose(random).expect("there are samples").clone();
         for _ in 0..20 {
-            let bytes = mutate(&packets.choose(random).expect("there are samples").bytes, random);
+            let bytes = mutate(&packets.choose(random).expect("there are samples").bytes, max_index, random);
             let sender = create_member(random.random_range(0..4), 1 + u64::from(random.random_bool(0.1)));
             node.now_us += random.random_range(0..30_000);
             node.host.synced_count = node.host.records.len();
@@ -74,13 +93,23 @@ fn mutated_messages_never_panic_in_any_role() {
 
 #[test]
 fn mutated_records_never_panic() {
-    let ((nodes, _), random) = (collect_samples(), &mut SmallRng::seed_from_u64(2));
+    restore_mutated_records(false, 24, 0.2);
+}
+
+#[test]
+fn mutated_checkpoint_records_never_panic() {
+    restore_mutated_records(true, usize::MAX, 0.02);
+}
+
+fn restore_mutated_records(has_checkpoints: bool, max_index: usize, probability: f64) {
+    let ((nodes, _), random) = (collect_samples(has_checkpoints), &mut SmallRng::seed_from_u64(2));
     let mut error_count = 0;
     for _ in 0..20_000 {
         let mut node = nodes.choose(random).expect("there are samples").clone();
         let mut restorer = Restorer::default();
         for record in &node.host.records {
-            let bytes = if random.random_bool(0.2) { mutate(record, random) } else { record.to_vec() };
+            let bytes =
+                if random.random_bool(probability) { mutate(record, max_index, random) } else { record.to_vec() };
             error_count += u32::from(restorer.apply_record(&bytes).is_err());
         }
         if let Some(framelog_replication::RoomState::Replica(mut replica)) = restorer.finish(0) {

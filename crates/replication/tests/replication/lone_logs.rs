@@ -1,20 +1,16 @@
 //! One node has the log, and the other two have nothing of the room.
 
 use framelog_protocol::BootId;
-use framelog_replication::{DeletionWatermark, LossCause, Recoverability, Role};
+use framelog_replication::{LossCause, Recoverability, Role};
 
-use crate::node::{CREATION_TIME, Slot};
+use crate::node::CREATION_TIME;
 use crate::simulation::Simulation;
 use crate::world::World;
 
 /// Has the node delete a tombstone that its current boot made at `logical_time`, and keep nothing of the room.
 fn delete_tombstone(simulation: &mut Simulation, index: usize, logical_time: u64) {
-    simulation.world.update_node(index, |node| {
-        node.slot = Slot::Empty;
-        node.host.deleted_count = node.host.records.len();
-        node.host.synced_count = node.host.records.len();
-        node.host.deletion_watermark = Some(DeletionWatermark { boot_id: node.host.local.id.boot_id, logical_time });
-    });
+    simulation.world.advance_logical_clocks();
+    simulation.world.update_node(index, |node| node.delete_room(logical_time));
 }
 
 /// Node 2 never receives the room, but deletes the tombstone of an older one. Node 1 is wiped and node 0 restarts.
@@ -37,16 +33,11 @@ fn a_single_log_recovers_without_a_client_if_only_older_tombstones_were_deleted(
 }
 
 #[test]
-fn a_single_log_needs_a_client_if_entry_0_has_no_time_for_the_node_that_deleted_tombstones() {
-    let mut simulation = leave_one_log(BootId::UNKNOWN);
-    simulation.run_for(3000);
-    assert_eq!(simulation.get_replica(0).get_recoverability(), Some(Recoverability::NeedsClient));
-    assert_eq!(simulation.world.find_loss().map(|loss| loss.cause), Some(LossCause::NeedsClient));
-    simulation.is_player_connected = true;
-    simulation.wait_until_settled();
+fn a_single_log_recovers_without_a_client_beside_an_undated_node_that_has_deleted_tombstones() {
+    assert_eq!(leave_one_log(BootId::UNKNOWN).wait_until_settled(), 0);
 }
 
-/// Node 0 knows as much as in the previous test, but the deleted tombstone was this room's.
+/// As in the previous test, but the room has gone on without node 0, and the tombstone of node 2 has expired.
 #[test]
 fn an_undated_single_log_does_not_revive_a_room_that_went_on_without_it() {
     let mut simulation = Simulation::new(3, 0);
@@ -59,12 +50,13 @@ fn an_undated_single_log_does_not_revive_a_room_that_went_on_without_it() {
     simulation.play_frames(10);
     assert!(simulation.get_replica(2).get_commit_length() > simulation.get_replica(0).get_log().get_length());
     simulation.is_player_connected = false;
-    delete_tombstone(&mut simulation, 2, CREATION_TIME - 1);
+    simulation.world.expire_room(2);
     simulation.restart(1, 0);
-    [0, 2].into_iter().for_each(|index| simulation.cut_power(index));
+    simulation.restart(2, simulation.get_record_count(2));
+    simulation.cut_power(0);
     simulation.reconnect(0);
-    simulation.run_for(10_000);
-    assert_eq!(simulation.get_replica(0).get_recoverability(), Some(Recoverability::NeedsClient));
+    simulation.assert_paused(&[0, 1, 2]);
+    assert_eq!(simulation.get_replica(0).get_recoverability(), Some(Recoverability::Unrecoverable));
 }
 
 #[test]

@@ -3,6 +3,7 @@
 mod append_batches;
 mod checker;
 mod checkpoints;
+mod deletions;
 mod distant_zones;
 mod election;
 mod flushed_runs;

@@ -12,9 +12,10 @@ use std::ops::Range;
 use framelog_replication::{BLOCK_ENTRY_COUNT, Replica};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
+use crate::deletions::start_without_third_voter;
 use crate::late_boots::start_recovery_of_uncommitted_move;
 use crate::markers::{commit_on_copy, relocate_leader};
-use crate::node::{Node, get_node_index};
+use crate::node::{CREATION_TIME, Node, Slot, get_node_index};
 use crate::simulation::Simulation;
 use crate::world::{World, compute_hash};
 
@@ -53,6 +54,12 @@ enum Prologue {
     RecoveryOfUncommittedMove,
     /// The same, after all nodes but node 2 have promised.
     PromisesForUncommittedMove,
+    /// Node 2 has received nothing.
+    EmptyVoter,
+    /// The same, and the creator had not heard it.
+    UndatedEmptyVoter,
+    /// The creator had not heard node 2, which has the room. Node 1 lacks one committed frame.
+    UndatedVoter,
 }
 
 impl Prologue {
@@ -60,13 +67,16 @@ impl Prologue {
         let mut simulation = match self {
             Self::None => return World::new(node_count),
             Self::LaggingFollower => Simulation::new(node_count, 0),
+            Self::EmptyVoter => start_without_third_voter(node_count, true),
+            Self::UndatedEmptyVoter | Self::UndatedVoter => start_without_third_voter(node_count, false),
             Self::RelocatedVoter => commit_on_copy(),
             Self::RecoveryOfUncommittedMove | Self::PromisesForUncommittedMove => start_recovery_of_uncommitted_move(),
             Self::RelocationAndKills | Self::RelocationAndReboot => relocate_leader(),
         };
         match self {
-            Self::LaggingFollower => {
+            Self::LaggingFollower | Self::UndatedVoter => {
                 simulation.is_player_connected = false;
+                simulation.reconnect(2);
                 simulation.wait_until_settled();
                 simulation.isolate(1);
                 simulation.play_frames(1);
@@ -108,6 +118,12 @@ struct Budget {
     is_forgotten_at_once: bool,
     /// How often a leader stops, losing its datagrams. It may wake at any later step, unaware of its successor.
     pause_count: u8,
+    /// How often a node discards its log, if it has one, and its tombstone expires.
+    expiry_count: u8,
+    /// How often a node deletes a tombstone of another room, which it has made just now.
+    other_expiry_count: u8,
+    /// Whether every node has deleted a tombstone from before the room's creation.
+    has_old_watermarks: bool,
     replacement_count: u8,
     transfer_count: u8,
     reordering_count: u8,
@@ -166,6 +182,8 @@ enum Action {
     Pause { leader: usize },
     Resume,
     Flush { node: usize },
+    Expire { node: usize },
+    ExpireOther { node: usize },
 }
 
 #[derive(Clone, Debug)]
@@ -395,6 +413,14 @@ impl State {
                 spend(&mut budget.flush_count);
                 world.flush(node);
             }
+            Action::Expire { node } => {
+                spend(&mut budget.expiry_count);
+                world.expire_room(node);
+            }
+            Action::ExpireOther { node } => {
+                spend(&mut budget.other_expiry_count);
+                world.expire_other_room(node);
+            }
             Action::Resume => self.paused_node = None,
             Action::ShowReceipt { node } => {
                 spend(&mut budget.receipt_count);
@@ -454,6 +480,11 @@ impl State {
                 && world.find_replica(*node).is_some_and(|replica| replica.copy_flushable_run(0).is_some())
         };
         actions.extend(self.get_nodes().filter(can_flush).map(|node| Action::Flush { node }));
+        let is_empty = |node: &usize| matches!(world.get_node(*node).slot, Slot::Empty);
+        let can_expire = |node: &usize| budget.expiry_count > 0 && !is_empty(node);
+        actions.extend(self.get_nodes().filter(can_expire).map(|node| Action::Expire { node }));
+        let can_expire_other = |node: &usize| budget.other_expiry_count > 0 && get_log_length(world, *node) == 0;
+        actions.extend(self.get_nodes().filter(can_expire_other).map(|node| Action::ExpireOther { node }));
         actions.extend(self.get_nodes().filter(|_| budget.wipe_count > 0).map(|node| Action::Wipe { node }));
         actions.extend(self.get_nodes().filter(|_| budget.relocation_count > 0).map(|node| Action::Relocate { node }));
         let can_return = |node: &usize| budget.return_count > 0 && world.get_node(*node).host.has_former_disk();
@@ -480,6 +511,21 @@ struct ReplicationModel {
 }
 
 impl ReplicationModel {
+    /// Returns whether a node has discarded its log or tombstone, which only happens once the room needs neither.
+    fn has_expired_room(&self, state: &State) -> bool {
+        state.budget.expiry_count < self.budget.expiry_count
+    }
+
+    /// A dated voter that has deleted a later tombstone before it got the room looks like one that has deleted the room's.
+    fn may_be_lost(&self, state: &State) -> bool {
+        let has_later_watermark = state.budget.other_expiry_count < self.budget.other_expiry_count;
+        let has_empty_dated_voter = state.budget.disk_fault_count < self.budget.disk_fault_count
+            || (self.budget.prologue == Prologue::EmptyVoter && self.budget.restart_count > 0);
+        self.has_two_damaged_disks(state)
+            || self.has_expired_room(state)
+            || (has_later_watermark && has_empty_dated_voter)
+    }
+
     fn has_two_damaged_disks(&self, state: &State) -> bool {
         self.budget.unrepaired_count > 1 || self.budget.count_disk_faults() >= state.budget.count_disk_faults() + 2
     }
@@ -491,7 +537,10 @@ impl Model for ReplicationModel {
 
     /// Starts with entry 0 committed on three nodes, or after the prologue.
     fn init_states(&self) -> Vec<State> {
-        let world = self.budget.prologue.create_world(self.node_count);
+        let mut world = self.budget.prologue.create_world(self.node_count);
+        for node in (0..self.node_count).filter(|_| self.budget.has_old_watermarks) {
+            world.update_node(node, |node| node.raise_watermark(CREATION_TIME - 1));
+        }
         let mut state =
             State { world, budget: self.budget, side_mask: 0, paused_node: None, destroyed_mask: 0, timeout_count: 0 };
         if self.budget.prologue == Prologue::None {
@@ -538,13 +587,14 @@ impl Model for ReplicationModel {
             Property::always("safety", |_, state: &State| state.world.checker.violation.is_none()),
             Property::always(
                 "a room with at most one damaged disk is never reported as lost",
-                |model: &Self, state| model.has_two_damaged_disks(state) || state.world.find_loss().is_none(),
+                |model: &Self, state| model.may_be_lost(state) || state.world.find_loss().is_none(),
             ),
             Property::always("a connected room settles or is reported as lost", |model: &Self, state: &State| {
                 let has_log = |node| get_log_length(&state.world, node) > 0;
                 !state.is_fully_connected()
                     || state.get_next_step().is_some()
                     || state.is_settled()
+                    || model.has_expired_room(state)
                     || state.world.find_loss().is_some()
                     || (model.has_two_damaged_disks(state) && !state.get_nodes().any(has_log))
             }),
@@ -572,8 +622,8 @@ impl Model for ReplicationModel {
                     || !state.is_majority_blocked()
             }),
             Property::always("the incoming half completes a committed move", |model: &Self, state: &State| {
-                let Budget { replacement_count, restart_count, wipe_count, .. } = model.budget;
-                (replacement_count, restart_count, wipe_count) != (1, 0, 0)
+                let Budget { replacement_count, restart_count, wipe_count, expiry_count, .. } = model.budget;
+                (replacement_count, restart_count, wipe_count, expiry_count) != (1, 0, 0, 0)
                     || state.world.get_leaders().next().is_some()
                     || state.get_next_step().is_some()
                     || !state.has_incoming_majority()
@@ -639,7 +689,23 @@ define_checks! {
     checkpoint_vote: 4, { partition_count: 2, proposal_count: 1, initial_flush_mask: 0b011, initial_side_mask: 0b0100, starts_without_prefix: true };
     checkpoint_restart: 4, { replacement_count: 1, restart_count: 1, disk_fault_count: 1, initial_flush_mask: 0b011, initial_side_mask: 0b0100 };
     two_wiped_disks: 3, { pause_count: 1, wipe_count: 2 };
+    expiry_in_a_partition: 3, { prologue: Prologue::LaggingFollower, expiry_count: 1, partition_count: 2 };
+    expiry_beside_deposed_leader: 3, { prologue: Prologue::EmptyVoter, proposal_count: 1, expiry_count: 1, partition_count: 2, initial_side_mask: 0b100 };
+    expiry_beside_checkpoint: 3, { proposal_count: 1, expiry_count: 2, partition_count: 1, initial_flush_mask: 0b001, initial_side_mask: 0b100 };
+    expiry_and_old_disk: 3, { prologue: Prologue::LaggingFollower, expiry_count: 1, restart_count: 1, markers: Markers::KeptOrLost, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010 };
+    expiry_of_undated_voter: 3, { prologue: Prologue::UndatedVoter, expiry_count: 2, partition_count: 1, initial_side_mask: 0b010 };
+    expiry_after_a_move: 4, { has_old_watermarks: true, replacement_count: 1, expiry_count: 1, partition_count: 1, initial_side_mask: 0b0010 };
+    move_to_node_with_watermark: 4, { has_old_watermarks: true, replacement_count: 1, other_expiry_count: 1, partition_count: 1 };
+    late_voter: 3, { prologue: Prologue::EmptyVoter, other_expiry_count: 1, partition_count: 2, initial_side_mask: 0b100 };
+    late_undated_voter: 3, { prologue: Prologue::UndatedEmptyVoter, other_expiry_count: 1, restart_count: 2, partition_count: 1, initial_side_mask: 0b100 };
     former_members: 6, { restart_count: 3, unrepaired_count: 1 };
+    two_wiped_disks_with_watermarks: 3, { prologue: Prologue::EmptyVoter, has_old_watermarks: true, wipe_count: 2, partition_count: 1, initial_side_mask: 0b100 };
+    #[ignore = "minutes"]
+    deep_expiry_beside_checkpoint: 3, { proposal_count: 1, expiry_count: 2, partition_count: 2, initial_flush_mask: 0b001, initial_side_mask: 0b100 };
+    #[ignore = "minutes"]
+    deep_expiries_after_a_move: 4, { has_old_watermarks: true, replacement_count: 1, expiry_count: 2, partition_count: 1, initial_side_mask: 0b0010 };
+    #[ignore = "minutes"]
+    deep_late_undated_voter: 3, { prologue: Prologue::UndatedEmptyVoter, other_expiry_count: 1, restart_count: 2, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b100 };
     #[ignore = "minutes"]
     deep_election: 3, { proposal_count: 2, partition_count: 3 };
     #[ignore = "minutes"]

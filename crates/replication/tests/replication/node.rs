@@ -69,6 +69,10 @@ pub struct TestHost {
     former_disk: Option<Box<FormerDisk>>,
     pub has_discovered_cluster: bool,
     pub deletion_watermark: Option<DeletionWatermark>,
+    /// The watermark from before each deletion, with the record count at that deletion.
+    earlier_watermarks: Vec<(usize, Option<DeletionWatermark>)>,
+    /// What this host has heard of every running peer's logical clock.
+    pub logical_time: u64,
     pub is_silent: [bool; MAX_NODE_COUNT],
     pub is_forgotten: [bool; MAX_NODE_COUNT],
     /// The newest boot of each node that the failure detector has noticed.
@@ -98,6 +102,8 @@ impl TestHost {
             former_disk: None,
             has_discovered_cluster: true,
             deletion_watermark: None,
+            earlier_watermarks: Vec::new(),
+            logical_time: CREATION_TIME,
             is_silent: [false; MAX_NODE_COUNT],
             is_forgotten: [false; MAX_NODE_COUNT],
             known_boots: [1; MAX_NODE_COUNT],
@@ -190,7 +196,7 @@ impl Host for TestHost {
         if member.id.boot_id == BootId::UNKNOWN || self.is_silent[get_node_index(member.id)] {
             0
         } else {
-            CREATION_TIME
+            self.logical_time
         }
     }
 
@@ -383,6 +389,25 @@ impl Node {
         };
     }
 
+    /// Records the deletion of any room's tombstone, which this boot has made at `logical_time`.
+    pub fn raise_watermark(&mut self, logical_time: u64) {
+        let host = &mut self.host;
+        let watermark = DeletionWatermark { boot_id: host.local.id.boot_id, logical_time };
+        host.earlier_watermarks.push((host.records.len(), host.deletion_watermark.replace(watermark)));
+        host.synced_count = host.records.len();
+    }
+
+    /// Deletes all records of the room, whose tombstone this boot has made at `logical_time`.
+    pub fn delete_room(&mut self, logical_time: u64) {
+        self.raise_watermark(logical_time);
+        (self.slot, self.host.deleted_count) = (Slot::Empty, self.host.records.len());
+    }
+
+    /// Returns whether the node has a tombstone that it deletes once that expires.
+    pub fn has_deletable_tombstone(&self) -> bool {
+        matches!(&self.slot, Slot::Tombstone(tombstone) if tombstone.is_deletable())
+    }
+
     /// Like [`Self::restart_process`], but the host has lost its marker, so nothing shows whether the disk is old.
     pub fn restart(&mut self, record_count: usize) {
         self.host.marker = Marker::default();
@@ -427,6 +452,10 @@ impl Node {
             let boot_count = host.disk_boots.1.partition_point(|&start_count| start_count < record_count);
             host.disk_boots.0.truncate(boot_count);
             host.disk_boots.1.truncate(boot_count);
+            while let Some((_, watermark)) = host.earlier_watermarks.pop_if(|(count, _)| *count > record_count) {
+                host.deletion_watermark = watermark;
+            }
+            host.deletion_watermark.take_if(|_| record_count == 0);
         }
         host.disk_boots.0.push(host.local.id.boot_id);
         host.disk_boots.1.push(record_count);

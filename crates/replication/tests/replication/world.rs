@@ -222,6 +222,30 @@ impl World {
         self.advance(observer);
     }
 
+    /// Lets the lifetime of a tombstone pass. Returns the logical time before that, and all clocks then exceed it.
+    pub fn advance_logical_clocks(&mut self) -> u64 {
+        let logical_time = self.get_node(0).host.logical_time;
+        (0..self.nodes.len()).for_each(|index| self.update_node(index, |node| node.host.logical_time += 1));
+        logical_time
+    }
+
+    /// Has the node discard its log, if it has one, and delete its tombstone unless that is permanent.
+    pub fn expire_room(&mut self, index: usize) {
+        let logical_time = self.advance_logical_clocks();
+        self.update_node(index, |node| {
+            node.retire(false);
+            if node.has_deletable_tombstone() {
+                node.delete_room(logical_time);
+            }
+        });
+    }
+
+    /// Has the node delete the tombstone of another room, which it has made just now.
+    pub fn expire_other_room(&mut self, index: usize) {
+        let logical_time = self.advance_logical_clocks();
+        self.update_node(index, |node| node.raise_watermark(logical_time));
+    }
+
     /// Connects a player, whose receipt proves `prefix`, to the node if that has no leader.
     pub fn connect_player(&mut self, index: usize, prefix: ProvenPrefix) {
         let is_news = |replica: &Replica| {

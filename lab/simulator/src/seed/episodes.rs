@@ -104,12 +104,11 @@ impl Simulation {
         &mut self,
         episode: Episode,
         random: &mut RandomStream,
-        has_reliable_players: bool,
         phases: &mut Phases,
     ) -> Result<(), String> {
         let mut servers = self.get_running_servers();
         self.wait_for_readiness(&servers)?;
-        self.wait_for_redundancy(has_reliable_players)?;
+        self.wait_for_redundancy()?;
         random.shuffle(&mut servers);
         if matches!(episode, Episode::GrayFailure(_) | Episode::ScaleIn) && servers.len() <= MIN_SERVER_COUNT {
             return Ok(());
@@ -118,14 +117,14 @@ impl Simulation {
         self.get_invariants_mut().coverage.add_count(episode.get_name(), 1);
         phases.begin_phase(self.now_us, episode.get_name());
         let result = match episode {
-            Episode::Death => self.run_death(&servers, random, has_reliable_players),
+            Episode::Death => self.run_death(&servers, random),
             Episode::GrayFailure(gray_failure) => {
                 // The bootstrap address stands for a load balancer's, which would route around a faulty server.
                 servers.sort_by_key(|&server| self.servers[server].is_bootstrap_server());
                 if gray_failure == GrayFailure::HungLearner && servers.len() >= MIN_SERVER_COUNT + 2 {
                     self.start_replacement(&mut servers)?;
                 }
-                self.run_gray_failure(gray_failure, &servers, random, has_reliable_players, phases)
+                self.run_gray_failure(gray_failure, &servers, random, phases)
             }
             Episode::ScaleIn => {
                 let removed_count = 1 + random.draw_index(servers.len() - MIN_SERVER_COUNT);
@@ -175,12 +174,7 @@ impl Simulation {
     }
 
     /// Powers off one of `servers`, the leader of a room if there is one, at a random moment of its frames.
-    fn run_death(
-        &mut self,
-        servers: &[usize],
-        random: &mut RandomStream,
-        has_reliable_players: bool,
-    ) -> Result<(), String> {
+    fn run_death(&mut self, servers: &[usize], random: &mut RandomStream) -> Result<(), String> {
         self.run_checked(self.now_us + random.draw_below(MAX_DEATH_DELAY_US))?;
         // A real bootstrap address outlives any one server.
         let servers =
@@ -191,7 +185,7 @@ impl Simulation {
         self.inject_survivable_fault(create_power_loss(), DEATH_DURATION_US, leader.unwrap_or(servers[0]), None);
         // Frames that the dead server had sent may still commit in the first round trips.
         self.run_checked(self.now_us + 500_000)?;
-        self.wait_for_resumption(has_reliable_players)?;
+        self.wait_for_resumption()?;
         self.run_checked(self.now_us.max(restart_us) + POLL_INTERVAL_US)
     }
 
@@ -223,7 +217,6 @@ impl Simulation {
         gray_failure: GrayFailure,
         servers: &[usize],
         random: &mut RandomStream,
-        has_reliable_players: bool,
         phases: &mut Phases,
     ) -> Result<(), String> {
         let (faulty_server, start_us) = (servers[0], self.now_us);
@@ -263,7 +256,7 @@ impl Simulation {
         self.run_checked(death_us)?;
         self.set_healthy_servers(Vec::new());
         phases.begin_phase(self.now_us, "episode.death_after_degradation");
-        self.run_death(&servers[1..], random, has_reliable_players)?;
+        self.run_death(&servers[1..], random)?;
         self.run_checked(self.now_us.max(end_us))?;
         phases.begin_phase(self.now_us, "episode.reboot_after_degradation");
         self.servers[faulty_server].advertised_server = None;

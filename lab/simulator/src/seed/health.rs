@@ -5,7 +5,7 @@ use std::fmt::Write;
 use framelog_client::Session;
 use framelog_node::Node;
 use framelog_protocol::{History, MemberId, NodeId, RoomId};
-use framelog_replication::{PrefixStatus, Recoverability, Replica};
+use framelog_replication::{PrefixStatus, Replica};
 
 use crate::invariants::{Invariants, ObservedRoom};
 use crate::simulation::Simulation;
@@ -39,11 +39,6 @@ impl Simulation {
     pub(super) fn get_replicas(&self, room_id: RoomId) -> impl Iterator<Item = (MemberId, &Replica)> {
         let threads = self.servers.iter().flat_map(|server| &server.threads);
         threads.filter_map(move |thread| Some((thread.member.id, thread.node.get_room(room_id)?.get_replica())))
-    }
-
-    /// Returns whether the room's only log waits for a client. That takes a node that has deleted a tombstone.
-    pub(super) fn is_dormant(&self, room_id: RoomId) -> bool {
-        self.get_replicas(room_id).any(|(_, replica)| replica.get_recoverability() == Some(Recoverability::NeedsClient))
     }
 
     pub(super) fn find_history(&self, member_id: MemberId, room_id: RoomId) -> Option<&History> {

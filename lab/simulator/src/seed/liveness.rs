@@ -23,34 +23,23 @@ impl Simulation {
         &mut self,
         timeout_us: u64,
         problem: &str,
-        has_reliable_players: bool,
         is_satisfied: impl Fn(&Self, RoomId, usize) -> bool,
     ) -> Result<u64, String> {
         let start_us = self.now_us;
-        let mut waiting_rooms: Vec<_> = self
-            .get_live_rooms()
-            .map(|(room_id, room)| (room_id, room.get_committed_hashes().len(), start_us))
-            .collect();
+        let mut waiting_rooms: Vec<_> =
+            self.get_live_rooms().map(|(room_id, room)| (room_id, room.get_committed_hashes().len())).collect();
         loop {
             let rooms = &self.get_invariants().rooms;
-            waiting_rooms.retain_mut(|(room_id, length, since_us)| {
-                // The timeout of a dormant room starts when a client asks for it. The record shows whether a client
-                // that was present went unanswered.
-                let is_dormant = !has_reliable_players && self.is_dormant(*room_id);
-                if is_dormant {
-                    *since_us = self.now_us;
-                }
-                let is_exempt = is_dormant && self.now_us >= start_us + timeout_us;
-                !(rooms[room_id].has_ended || is_exempt || is_satisfied(self, *room_id, *length))
-            });
-            let Some(&(room_id, length, since_us)) = waiting_rooms.iter().min_by_key(|(.., since_us)| *since_us) else {
+            waiting_rooms
+                .retain(|(room_id, length)| !(rooms[room_id].has_ended || is_satisfied(self, *room_id, *length)));
+            let Some(&(room_id, length)) = waiting_rooms.first() else {
                 return Ok(self.now_us - start_us);
             };
-            if self.now_us >= since_us + timeout_us {
-                let (timeout_s, start_s) = (timeout_us as f64 / 1e6, since_us as f64 / 1e6);
+            if self.now_us >= start_us + timeout_us {
+                let (timeout_s, start_s) = (timeout_us as f64 / 1e6, start_us as f64 / 1e6);
                 let replicas = self.describe_room(room_id);
                 let outcome =
-                    self.observe_late_room(room_id, since_us, |simulation| is_satisfied(simulation, room_id, length))?;
+                    self.observe_late_room(room_id, start_us, |simulation| is_satisfied(simulation, room_id, length))?;
                 return Err(format!(
                     "{problem} within {timeout_s} s from {start_s:.3}: room {room_id}, {outcome}{replicas}"
                 ));
@@ -77,9 +66,9 @@ impl Simulation {
     }
 
     /// Returns how long the slowest room takes to confirm a frame, or to have a leader if its match has not started.
-    pub(super) fn wait_for_resumption(&mut self, has_reliable_players: bool) -> Result<u64, String> {
+    pub(super) fn wait_for_resumption(&mut self) -> Result<u64, String> {
         let start_us = self.now_us;
-        self.wait_for_rooms(RESUME_TIMEOUT_US, "no confirmation", has_reliable_players, |simulation, room_id, _| {
+        self.wait_for_rooms(RESUME_TIMEOUT_US, "no confirmation", |simulation, room_id, _| {
             let is_waiting_for_players = |(leader_id, _)| {
                 let history = simulation.find_history(leader_id, room_id);
                 history.is_some_and(|history| history.get_phase() == Phase::Waiting)
@@ -89,18 +78,13 @@ impl Simulation {
         })
     }
 
-    pub(super) fn wait_for_redundancy(&mut self, has_reliable_players: bool) -> Result<u64, String> {
-        self.wait_for_rooms(
-            REDUNDANCY_TIMEOUT_US,
-            "redundancy is not restored",
-            has_reliable_players,
-            Self::is_redundant,
-        )
+    pub(super) fn wait_for_redundancy(&mut self) -> Result<u64, String> {
+        self.wait_for_rooms(REDUNDANCY_TIMEOUT_US, "redundancy is not restored", Self::is_redundant)
     }
 
     /// Waits until every player has the entries that are committed now.
     pub(super) fn wait_for_players(&mut self) -> Result<u64, String> {
-        self.wait_for_rooms(CATCH_UP_TIMEOUT_US, "a player does not catch up", true, |simulation, room_id, length| {
+        self.wait_for_rooms(CATCH_UP_TIMEOUT_US, "a player does not catch up", |simulation, room_id, length| {
             let mut players = simulation
                 .get_sessions()
                 .filter(|session| session.get_room_id() == room_id && !session.get_local_seats().is_empty());
@@ -110,7 +94,7 @@ impl Simulation {
 
     /// Powers off one server of a room for good. Often the process of another one is killed and restarts. Returns the time
     /// to resume.
-    pub(super) fn lose_server(&mut self, has_reliable_players: bool) -> Result<Option<u64>, String> {
+    pub(super) fn lose_server(&mut self) -> Result<Option<u64>, String> {
         self.wait_for_result_copies()?;
         let mut random = self.scenario.derive_stream("lost_server", 0);
         let restarts_second_server = random.draw_bool(0.7);
@@ -143,7 +127,7 @@ impl Simulation {
             self.plan.inject_fault(self.now_us, &fault, vec![random.choose(&servers)], None);
         }
         self.run_checked(self.now_us + if restarts_second_server { down_us } else { 20_000 })?;
-        self.wait_for_resumption(has_reliable_players).map(Some)
+        self.wait_for_resumption().map(Some)
     }
 
     /// Restarts two servers of a room with empty disks, and perhaps the third with its own. That is outside the fault

@@ -175,14 +175,14 @@ fn run_phases(
     simulation.run_checked(heal_us + HEAL_MARGIN_US)?;
     tracing::info!("HEALED");
     phases.begin_phase(heal_us, "heal");
-    outcome.resume_us = Some(simulation.wait_for_resumption(has_reliable_players)?);
-    outcome.redundancy_us = Some(simulation.wait_for_redundancy(has_reliable_players)?);
+    outcome.resume_us = Some(simulation.wait_for_resumption()?);
+    outcome.redundancy_us = Some(simulation.wait_for_redundancy()?);
     if has_reliable_players {
         outcome.catch_up_us = Some(simulation.wait_for_players()?);
     }
     let mut random = simulation.scenario.derive_stream("episodes", 0);
     for episode in &variation.episodes {
-        simulation.run_episode(*episode, &mut random, has_reliable_players, phases)?;
+        simulation.run_episode(*episode, &mut random, phases)?;
     }
     simulation.majority_times_us = majorities.into_times_us(simulation.now_us);
     tracing::info!("times with a healthy majority: {:?}", simulation.majority_times_us);
@@ -198,7 +198,7 @@ fn run_phases(
         return simulation.restore_disks(&mut restore_random).map(|()| Ending::Interrupted);
     }
     if random.draw_bool(0.4) {
-        outcome.resume_after_loss_us = simulation.lose_server(has_reliable_players)?;
+        outcome.resume_after_loss_us = simulation.lose_server()?;
     }
     tracing::info!("ENDING the matches");
     phases.begin_phase(simulation.now_us, "end");

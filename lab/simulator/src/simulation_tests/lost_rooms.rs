@@ -40,7 +40,7 @@ impl Simulation {
 }
 
 #[test]
-fn a_single_log_that_needs_a_client_is_reported_and_blocks_neither_readiness_nor_a_drain() {
+fn a_single_log_recovers_without_a_client_beside_an_undated_server_that_has_deleted_tombstones() {
     let room_class = format!("{SMALL_ROOM}, match_length_s = 4");
     let mut simulation = start_edited_cluster(3, 2, &room_class, |scenario| scenario.duration_s = 3000.0);
     // Server 2 deletes tombstones, and the creator of the next rooms has not heard its clock.
@@ -61,13 +61,13 @@ fn a_single_log_that_needs_a_client_is_reported_and_blocks_neither_readiness_nor
     for (server, state) in [DiskState::Intact, DiskState::Empty, DiskState::Intact].into_iter().enumerate() {
         simulation.start_server(server, state);
     }
-    simulation.run_for_s(2);
-    let room_ids = simulation.list_lost_rooms(0, LossCause::NeedsClient);
-    assert!(!room_ids.is_empty());
+    simulation.run_for_s(3);
+    let rooms = Vec::from_iter(simulation.servers[0].threads[0].node.get_rooms().map(|(_, room)| room.get_replica()));
+    assert!(rooms.iter().any(|replica| replica.get_last_recovery().is_some()));
+    assert!(rooms.iter().all(|replica| replica.get_leader().is_some()));
     assert!((0..3).all(|server| simulation.poll_readiness(server, 10)));
-    assert_eq!(simulation.list_lost_rooms(0, LossCause::NeedsClient), room_ids);
+    assert_eq!(simulation.count_lost_rooms(), 0);
     simulation.drain_server(0, 10);
-    assert!((1..3).all(|server| simulation.has_partial_replays(server, &room_ids)));
 }
 
 #[test]

@@ -204,7 +204,8 @@ fn assert_restored_replicas_are_discarded(simulation: &mut Simulation, room_ids:
 }
 
 /// Server 2 returns after its rooms have ended and expired, and the other disks have been emptied.
-fn check_return_after_expiry(has_drained: bool) {
+#[test]
+fn a_returning_server_discards_the_replicas_of_expired_rooms() {
     let room_class = format!("{SMALL_ROOM}, match_length_s = 30, start_at_warmup = true");
     let mut simulation = start_cluster_with_retention(3, 2, &room_class, 60);
     simulation.run_for_s(3);
@@ -218,20 +219,7 @@ fn check_return_after_expiry(has_drained: bool) {
         assert!(simulation.poll_readiness(server, 30));
     }
     simulation.start_server(2, DiskState::Intact);
-    if has_drained {
-        simulation.servers[2].threads[0].node.mark_restored_rooms_drained();
-    }
     assert_restored_replicas_are_discarded(&mut simulation, &room_ids);
-}
-
-#[test]
-fn a_drained_server_discards_the_replicas_of_expired_rooms() {
-    check_return_after_expiry(true);
-}
-
-#[test]
-fn a_crashed_server_discards_the_replicas_of_expired_rooms() {
-    check_return_after_expiry(false);
 }
 
 #[test]
@@ -302,13 +290,13 @@ fn a_room_is_archived_after_its_majority_was_down_for_15_minutes() {
 }
 
 #[test]
-fn a_replica_is_given_up_15_minutes_after_the_other_members_have_answered_without_a_log() {
+fn the_log_of_a_lost_match_is_discarded_once_the_retention_has_passed_since_the_verdict() {
     let (mut simulation, servers) = start_long_outage();
     servers[1..].iter().for_each(|server| simulation.start_server(*server, DiskState::Empty));
     let is_given_up = |simulation: &mut Simulation| {
         simulation.sum_metric(|metrics| metrics.counters.abandoned_replica_total as usize) == 1
     };
-    assert!(!simulation.poll_until(895, is_given_up));
+    assert!(!simulation.poll_until(3595, is_given_up));
     assert!(simulation.poll_until(15, is_given_up));
 }
 

@@ -1,8 +1,7 @@
 //! When a replica's log, or a tombstone's history files, may be discarded by age. See journal/storage/deletions.md.
 
 use framelog_protocol::NodeId;
-use framelog_replica_manager::find_silent_member;
-use framelog_replication::Recoverability;
+use framelog_replica_manager::is_room_lost;
 
 use crate::node::Node;
 use crate::room_table::{Slot, SlotIndex};
@@ -13,16 +12,24 @@ pub(in crate::node) const ENDED_ROOM_LIFETIME_US: u64 = 60_000_000;
 const MAX_ENDED_ROOM_LIFETIME_US: u64 = 3_720_000_000;
 /// The time that the other replicas get to report their clients, once an ended replica is restored or hears one again.
 const READER_REPORT_TIMEOUT_US: u64 = 5_000_000;
-/// A replica without a leader is given up once all members have answered it for this long.
-const LEADERLESS_LIFETIME_US: u64 = 900_000_000;
+/// The log of a lost room stays for the retention and at least this long, in which the right disks may return.
+const MIN_LOST_LOG_LIFETIME_US: u64 = 900_000_000;
 /// A replica that has voted and got no entries polls nobody, and so cannot learn that the room has gone on without it.
 const EMPTY_REPLICA_LIFETIME_US: u64 = 60_000_000;
 /// The time that a member which has returned gets to answer the offers of retired files.
 const OFFER_REPLY_TIMEOUT_US: u64 = 60_000_000;
+/// The time that paused rooms get to recover once the registry has a leader again.
+const OUTAGE_RECOVERY_TIMEOUT_US: u64 = 30_000_000;
 
 impl Node {
     /// Keeps each tombstone, and so its retired files, while a successor needs those or may be unable to say so.
+    ///
+    /// It keeps all of them during an outage of the registry, in which no room is created. A deletion would bar this node
+    /// from the recovery of each paused room that it has not received yet.
     pub(super) fn postpone_tombstone_expiries(&mut self) {
+        if self.cluster.get_registry_status().is_none_or(|status| status.leader_id.is_none()) {
+            self.rooms.tombstones.postpone_all_expiries(self.context.now_us + OUTAGE_RECOVERY_TIMEOUT_US);
+        }
         let is_down =
             |node_id: &NodeId| self.cluster.get_member(*node_id).is_none() && !self.cluster.has_node_departed(*node_id);
         for (room_id, is_dependent) in self.history.iter_retired_rooms() {
@@ -51,12 +58,13 @@ impl Node {
             }
         } else {
             let Some(since_us) = slot.room.get_leaderless_since_us() else { return };
-            if self.is_awaiting_silent_member(slot) {
+            let lifetime_us = self.cluster.get_retention_us().max(MIN_LOST_LOG_LIFETIME_US);
+            if !is_room_lost(now_us, &self.cluster, room_id, &slot.room) {
                 return self.rooms.get_slot(index).expect("the slot has a room").silent_member_us = now_us;
-            } else if now_us <= since_us.max(slot.silent_member_us) + LEADERLESS_LIFETIME_US {
+            } else if now_us <= since_us.max(slot.silent_member_us) + lifetime_us {
                 return;
             }
-            tracing::warn!(room = %room_id, "giving up a replica that has had no leader for 15 minutes");
+            tracing::warn!(room = %room_id, "discarding the log of a lost match, whose retention has ended");
             self.context.counters.abandoned_replica_total += 1;
             return self.abandon_replica(index, room_id);
         }
@@ -93,14 +101,5 @@ impl Node {
         (is_removed || has_outlived_record || now_us > ended_us + lifetime_us)
             && !self.cluster.needs_entries(slot.room_id)
             && !self.cluster.has_only_record(slot.room_id)
-    }
-
-    /// Returns whether a member that has not answered may return with a log, and so recover the room with this one.
-    fn is_awaiting_silent_member(&self, slot: &Slot) -> bool {
-        let (cluster, replica) = (&self.cluster, slot.room.get_replica());
-        replica.get_commit_length() > 0
-            && !cluster.has_result(slot.room_id)
-            && replica.get_recoverability() != Some(Recoverability::Unrecoverable)
-            && find_silent_member(cluster, self.context.get_local().id.node_id, replica).is_some()
     }
 }
