@@ -69,6 +69,9 @@ fn errors_do_not_print_a_key() {
     for (arguments, file_text, expected) in [
         (&["--config=file"][..], format!("api_key = {KEY}"), "quoted string"),
         (&["--config=file"], format!("api_key_file = \"{KEY}\""), "cannot read"),
+        (&["--named-keys-file=file"], format!("[keys]\nratings = '{KEY}'"), "line 2: invalid type"),
+        (&["--named-keys-file=file"], format!("[keys.ratings]\nscopes = ['{KEY}']"), "line 2: unknown variant"),
+        (&["--config=file"], format!("seeds = '{KEY}'"), "line 1: invalid type"),
         (&["--api-key", "fedcba9876543210,", KEY], String::new(), "unexpected argument"),
         (&[format!("--api-key {KEY}").as_str()], String::new(), "'--api-key <redacted"),
         (&[format!("--api-key{KEY}").as_str()], String::new(), "'--api-key<redacted"),

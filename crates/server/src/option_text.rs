@@ -35,9 +35,20 @@ pub(crate) fn read_options_file<T: DeserializeOwned>(path: &Path) -> Result<T> {
     });
     options.map_err(|error| {
         // The error's own display quotes the line, which may hold a secret.
-        let line_number = text[..error.span().map_or(0, |span| span.start)].matches('\n').count() + 1;
-        anyhow!("{}, line {line_number}: {}", path.display(), error.message())
+        let span = error.span().unwrap_or_default();
+        let line_number = text[..span.start].matches('\n').count() + 1;
+        anyhow!("{}, line {line_number}: {}", path.display(), redact_values(error.message(), &text[span]))
     })
+}
+
+/// Hides each word of `invalid_text` in `message` that is long enough to be a misplaced secret.
+fn redact_values(message: &str, invalid_text: &str) -> String {
+    if message.starts_with("unknown field") {
+        return message.to_owned();
+    }
+    let words = invalid_text.split(|character: char| character.is_whitespace() || "'\",".contains(character));
+    let secrets = words.filter(|word| word.len() >= framelog_protocol::MIN_SECRET_BYTES);
+    secrets.fold(message.to_owned(), |message, secret| message.replace(secret, "<redacted>"))
 }
 
 fn trim_strings(value: &mut DeValue) {
