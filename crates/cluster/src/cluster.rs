@@ -90,7 +90,7 @@ impl Cluster {
     /// Handles what `sender` passed to [`Host::send_message`].
     pub fn handle_message(&mut self, now_us: u64, host: &mut dyn Host, sender: &Member, bytes: &[u8]) {
         match postcard::from_bytes(bytes) {
-            Ok(_) if !self.state.membership.affiliation.has_cluster_id() => {}
+            Ok(_) if !self.state.membership.affiliation.can_identify_peers() => {}
             Ok(message) => self.run_action(now_us, host, |state, context| {
                 if matches!(message, Message::DuplicateId(_)) {
                     return state.handle_message(context, sender, message);
@@ -293,6 +293,9 @@ impl Cluster {
         self.state.now_us = now_us;
         self.state.open_archive(file_system, directory)?;
         self.state.sweep.earlier_cluster = EarlierCluster::open(file_system, directory)?;
+        let earlier_cluster_id = self.state.sweep.earlier_cluster.as_ref().map(|cluster| cluster.cluster_id);
+        self.state.membership.affiliation.set_earlier_cluster_id(earlier_cluster_id);
+        self.state.sweep.upgraded_us = earlier_cluster_id.map(|_| now_us);
         let earlier_members = self.state.sweep.earlier_cluster.as_ref().map(|cluster| cluster.members.clone());
         self.state
             .membership

@@ -3,6 +3,8 @@
 //! A node accepts only links that name its boot id, and answers any other with an [`Introduction`]. The sender uses the
 //! boot id in it only if both have the same cluster id. So the first contact is the only check: gossip then spreads the
 //! boot ids within the cluster. It guards against reused addresses, not against anybody who has the cluster secret.
+//!
+//! After an upgrade, the id from the earlier release's files stands in until the founding, for which no match may wait.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::SocketAddr;
@@ -21,6 +23,7 @@ pub(crate) struct Introduction {
     boot_id: BootId,
     peer_address: SocketAddr,
     cluster_id: Option<ClusterId>,
+    earlier_cluster_id: Option<u64>,
 }
 
 /// A datagram of the metadata group for a seed, or the answer to one.
@@ -48,6 +51,7 @@ impl Handshake {
 #[derive(Default)]
 pub(crate) struct Affiliation {
     cluster_id: Option<ClusterId>,
+    earlier_cluster_id: Option<u64>,
     seed_addresses: BTreeSet<SocketAddr>,
     seed_list_hash: u32,
     /// The seed lists of other clusters that name this node's address, each with its expiry.
@@ -58,6 +62,10 @@ pub(crate) struct Affiliation {
 impl Affiliation {
     pub fn set_cluster_id(&mut self, cluster_id: ClusterId) {
         self.cluster_id = Some(cluster_id);
+    }
+
+    pub fn set_earlier_cluster_id(&mut self, earlier_cluster_id: Option<u64>) {
+        self.earlier_cluster_id = earlier_cluster_id;
     }
 
     pub fn get_seed_addresses(&self) -> &BTreeSet<SocketAddr> {
@@ -88,13 +96,22 @@ impl Affiliation {
         self.cluster_id.is_some()
     }
 
+    pub fn can_identify_peers(&self) -> bool {
+        self.cluster_id.is_some() || self.earlier_cluster_id.is_some()
+    }
+
     pub fn build_introduction(&self, local: &Member) -> Introduction {
-        Introduction { boot_id: local.id.boot_id, peer_address: local.peer_address, cluster_id: self.cluster_id }
+        let Self { cluster_id, earlier_cluster_id, .. } = *self;
+        Introduction { boot_id: local.id.boot_id, peer_address: local.peer_address, cluster_id, earlier_cluster_id }
     }
 
     /// Returns the boot id of `other` if it belongs to this cluster.
     pub fn check_introduction(&mut self, now_us: u64, other: Introduction) -> Option<BootId> {
-        if self.cluster_id? == other.cluster_id? {
+        let is_same_cluster = match self.cluster_id.zip(other.cluster_id) {
+            Some((own_id, other_id)) => own_id == other_id,
+            None => self.earlier_cluster_id? == other.earlier_cluster_id?,
+        };
+        if is_same_cluster {
             return Some(other.boot_id);
         }
         if now_us >= self.next_warning_us {

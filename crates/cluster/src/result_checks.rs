@@ -160,7 +160,8 @@ impl State {
         let Some(local_lifetime_us) = self.archive.get_lifetime_us(record_id) else {
             let has_leader = context.host.get_room(record_id).is_some_and(|room| room.leader.is_some());
             if status == RoomStatus::Lost && has_leader {
-                context.submit_registry_request(Requester::None, Request::ReviveRoom { room_id: record_id }, None);
+                let key = self.describe_replica(context.host, record_id).and_then(|room| room.key);
+                context.submit_registry_request(Requester::None, Request::ReviveRoom { room_id: record_id, key }, None);
             } else if matches!(status, RoomStatus::Unregistered | RoomStatus::Closed)
                 && is_unclaimed_and_led(context, record_id)
             {

@@ -253,7 +253,7 @@ impl State {
 
     fn advance_membership(&mut self, context: &mut Context) {
         self.duplicate_id_guard.advance(context, self.membership.get_view());
-        if self.duplicate_id_guard.is_yielding() || !self.membership.affiliation.has_cluster_id() {
+        if self.duplicate_id_guard.is_yielding() || !self.membership.affiliation.can_identify_peers() {
             return;
         }
         self.membership.advance(context);

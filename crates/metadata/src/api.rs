@@ -35,8 +35,9 @@ pub enum Request {
     /// Puts a room in the feed as lost, unless its status is no longer `searched_status`. Every server that may hold it
     /// must have denied it or been forgotten. Answered with [`Response::Room`].
     MarkRoomLost { room_id: RoomId, searched_status: RoomStatus, retention_s: u32 },
-    /// Makes a lost room live, because it has a leader again. Answered with [`Response::Room`].
-    ReviveRoom { room_id: RoomId },
+    /// Makes a lost room live, because it has a leader again, and gives it `key` back unless another room has that.
+    /// Answered with [`Response::Room`].
+    ReviveRoom { room_id: RoomId, key: Option<Key> },
     /// Closes the rooms that ended or were lost over `min_age_s` ago. Answered with [`Response::Done`].
     ExpireResults { min_age_s: u32 },
     /// Answered with [`Response::Room`].
@@ -99,6 +100,7 @@ impl Request {
     pub(crate) fn check_limits(&self) -> Result<(), RequestError> {
         let (field, length, max_length) = match self.split_namespace().1 {
             Self::RegisterRoom { key: Some(key), .. }
+            | Self::ReviveRoom { key: Some(key), .. }
             | Self::AdoptRoom(AdoptedRoom { key: Some(key), .. })
             | Self::AdoptLostRoom(AdoptedRoom { key: Some(key), .. })
             | Self::AdoptUncommittedRoom(AdoptedRoom { key: Some(key), .. }) => {

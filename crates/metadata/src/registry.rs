@@ -76,6 +76,7 @@ struct Header {
     /// The time for which the group has had a leader. It never runs fast, so nothing expires early.
     clock_ms: u64,
     lineage_id: LineageId,
+    lineage_started_at_s: u32,
     ids: RoomIds,
     /// The earlier lineages, each with the end of its feed in the log that has survived.
     ancestors: Vec<(LineageId, u64)>,
@@ -180,10 +181,10 @@ impl Registry {
             Request::MarkRoomLost { room_id, searched_status, retention_s } => {
                 return Ok(Response::Room(self.mark_room_lost(room_id, searched_status, retention_s)));
             }
-            Request::ReviveRoom { room_id } => return Ok(Response::Room(self.revive_room(room_id))),
+            Request::ReviveRoom { room_id, key } => return Ok(Response::Room(self.revive_room(room_id, key.as_ref()))),
             Request::ExpireResults { min_age_s } => self.expire_results(min_age_s),
             Request::ExpectServers(servers) => self.expect_servers(&servers),
-            Request::AdoptRoom(room) => self.adopt_room(&room),
+            Request::AdoptRoom(room) => self.adopt_reported_room(room),
             Request::AdoptLostRoom(room) => self.adopt_lost_room(&room),
             Request::AdoptUncommittedRoom(room) => self.adopt_uncommitted_room(&room),
             Request::FinishSweep { lineage_id, .. } if lineage_id != self.get_lineage_id() => {}

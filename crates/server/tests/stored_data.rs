@@ -103,6 +103,11 @@ impl StoredCluster {
 
     /// `missing_paths` are relative to `fixtures/*/data`.
     fn start_without_files(release: &Release, missing_paths: &[String]) -> Self {
+        Self::start_servers(release, missing_paths, release.server_count.into())
+    }
+
+    /// Starts only the first `running_count` servers. All are seeds.
+    fn start_servers(release: &Release, missing_paths: &[String], running_count: usize) -> Self {
         let address_lock = lock_addresses(release.subnet);
         let directory = tempfile::tempdir().unwrap();
         let copy_status =
@@ -119,7 +124,7 @@ impl StoredCluster {
                 .status();
             assert!(copy_status.unwrap().success());
         }
-        let servers = Vec::from_iter(options.iter().map(TestServer::start));
+        let servers = Vec::from_iter(options[..running_count].iter().map(TestServer::start));
         servers.iter().for_each(|server| server.wait_for_success("/healthz"));
         Self { servers, _directory: directory, _host_memory: host_memory, _address_lock: address_lock }
     }
@@ -297,6 +302,17 @@ fn slow_a_running_match_continues_with_its_tokens_and_a_checkpoint() {
         continue_match(&release, "running");
         cluster.wait_until_ready();
     });
+}
+
+#[test]
+#[ignore = "takes 25 s"]
+fn slow_a_running_match_continues_while_a_dead_seed_blocks_the_import() {
+    for release in FOUR_SERVER_RELEASES {
+        let cluster = StoredCluster::start_servers(&release, &[], 3);
+        continue_match(&release, "running");
+        let body = release.read_json_fixture("running.request.json").to_string();
+        assert_eq!(cluster.servers[0].call("POST", "/v1/rooms", &body).status, 503);
+    }
 }
 
 #[test]

@@ -31,6 +31,8 @@ type Version7 = (
 
 pub(crate) struct EarlierCluster {
     directory: PathBuf,
+    /// 0 if the release had none.
+    pub cluster_id: u64,
     /// Those that have not left.
     pub members: Vec<Member>,
     pub servers: Vec<(ServerId, Zone)>,
@@ -45,18 +47,19 @@ impl EarlierCluster {
     }
 
     fn decode(directory: &Path, bytes: &[u8]) -> Option<Self> {
-        let (members, winning_rooms): (Vec<Member>, _) = match decode_state_file(bytes)? {
-            (1 | 4 | 5, fields) => (postcard::from_bytes(fields).ok()?, Vec::new()),
+        let (members, cluster_id, winning_rooms): (Vec<Member>, _, _) = match decode_state_file(bytes)? {
+            (1 | 4 | 5, fields) => (postcard::from_bytes(fields).ok()?, None, Vec::new()),
             (7, fields) => {
-                let (members, .., winning_rooms): Version7 = postcard::from_bytes(fields).ok()?;
+                let (members, (cluster_id, _), .., winning_rooms): Version7 = postcard::from_bytes(fields).ok()?;
                 let members = members.into_iter().filter(|(.., standing)| *standing != HANDED_OVER);
-                (members.map(|(member, ..)| member).collect(), winning_rooms)
+                (members.map(|(member, ..)| member).collect(), cluster_id, winning_rooms)
             }
             _ => return None,
         };
         let servers = BTreeMap::from_iter(members.iter().map(|member| (member.id.node_id.server_id, member.zone)));
         Some(Self {
             directory: directory.to_owned(),
+            cluster_id: cluster_id.unwrap_or(0),
             members,
             servers: servers.into_iter().collect(),
             winning_room_ids: winning_rooms.into_iter().map(|(room_id, _)| room_id).collect(),

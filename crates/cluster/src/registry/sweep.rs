@@ -48,6 +48,8 @@ pub(crate) struct Sweep {
     progress: Option<Progress>,
     /// What the files of an earlier release say, until that is imported.
     pub earlier_cluster: Option<EarlierCluster>,
+    /// When the node has found those files.
+    pub upgraded_us: Option<u64>,
     /// The replicas that were reported without a leader, and are reported again with one. Until then the registry may
     /// take them for leftovers, and they may not know that a player has joined.
     leaderless_room_ids: BTreeSet<RoomId>,
@@ -246,6 +248,9 @@ impl State {
     fn describe_result(&self, host: &dyn Host, record_id: RoomId, room_id: RoomId) -> Option<AdoptedRoom> {
         let (age_us, retention_s) = (self.archive.get_age_us(record_id)?, self.archive.get_retention_s(record_id)?);
         let age_s = (age_us / 1_000_000) as u32;
+        // A sweep renews the retention, but a pack can still have results that the earlier release had expired.
+        let had_expired = |upgraded_us| age_us >= u64::from(retention_s) * 1_000_000 + (self.now_us - upgraded_us);
+        let retention_s = if self.sweep.upgraded_us.is_some_and(had_expired) { 0 } else { retention_s };
         // These tokens lead to the local node, which finds any replica that is left.
         let token_addresses = list_token_addresses(&[self.local.client_address], [&self.local]);
         // A result of version 1 has no origin.
@@ -259,7 +264,7 @@ impl State {
     }
 
     /// A replica that does not know whether its entry 0 is committed counts too, because the room may have tokens.
-    fn describe_replica(&self, host: &dyn Host, room_id: RoomId) -> Option<AdoptedRoom> {
+    pub fn describe_replica(&self, host: &dyn Host, room_id: RoomId) -> Option<AdoptedRoom> {
         let (creation, replicas) = host.get_first_entry(room_id).filter(|_| !self.archive.has_expired(room_id))?;
         let room = host.get_room(room_id);
         let leader = room.as_ref().and_then(|room| room.leader);

@@ -79,7 +79,22 @@ impl Registry {
         self.adopt_room(&AdoptedRoom { room_id, key: None, has_players: false, has_leader: false, retention });
     }
 
-    pub(super) fn adopt_room(&mut self, room: &AdoptedRoom) {
+    /// Like [`Self::adopt_room`]. After a sweep, an unknown result is from a disk that has missed it, and whose clock has
+    /// stood still. It counts as at least as old as the lineage, so that one which the sweep has adopted and the registry
+    /// has since deleted does not return.
+    pub(super) fn adopt_reported_room(&mut self, mut room: AdoptedRoom) {
+        if let Some(retention) =
+            room.retention.as_mut().filter(|_| self.is_unknown(room.room_id) && !self.is_sweeping())
+        {
+            retention.age_s = retention.age_s.max(self.get_clock_s() - self.header.lineage_started_at_s);
+            if self.get_clock_s().saturating_sub(retention.age_s) < self.get_min_ended_at_s() {
+                return;
+            }
+        }
+        self.adopt_room(&room);
+    }
+
+    fn adopt_room(&mut self, room: &AdoptedRoom) {
         let (room_id, is_unknown) = (room.room_id, self.is_unknown(room.room_id));
         let is_current = room.retention.is_some() || room.has_leader || self.is_sweeping();
         self.uncommitted_rooms.remove(room_id);
@@ -87,14 +102,15 @@ impl Registry {
             self.live_rooms.insert(room_id, None);
         } else if room.has_leader {
             // Another server may have reported a partial replay from before the room's recovery.
-            self.revive_room(room_id);
+            self.revive_room(room_id, None);
         }
         let live_key_hash = self.live_rooms.get(room_id).copied().flatten();
         if let Some(Retention { age_s, retention_s }) = room.retention {
-            // A known room's retention starts now. A sweep needs its true age, which orders the rooms of a key.
+            // The retention starts now, because `age_s` includes time in which the feed could not be read. A sweep needs
+            // the true age, which orders the rooms of a key.
             let retention = match (is_unknown, self.is_sweeping()) {
-                (true, _) => Retention { age_s, retention_s },
-                (false, true) => Retention { age_s, retention_s: retention_s.saturating_add(age_s) },
+                (true, false) => Retention { age_s, retention_s },
+                (_, true) => Retention { age_s, retention_s: retention_s.saturating_add(age_s) },
                 (false, false) => Retention { age_s: 0, retention_s },
             };
             self.end_room(room_id, retention);

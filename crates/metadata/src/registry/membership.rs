@@ -22,7 +22,7 @@ impl Registry {
         if self.get_lineage_id() != LineageId::default() {
             self.header.ancestors.push((self.get_lineage_id(), self.feed.header.next_sequence));
         }
-        self.header.lineage_id = lineage_id;
+        (self.header.lineage_id, self.header.lineage_started_at_s) = (lineage_id, self.get_clock_s());
         self.header.ids.start_range(lineage_id.0);
         self.header.failure_version = 0;
         let reset_row = |row: &MemberRow| {

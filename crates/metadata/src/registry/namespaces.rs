@@ -63,7 +63,7 @@ impl Registry {
             Request::RegisterRoom { room_id, .. }
             | Request::EndRoom { room_id, .. }
             | Request::MarkRoomLost { room_id, .. }
-            | Request::ReviveRoom { room_id }
+            | Request::ReviveRoom { room_id, .. }
             | Request::WithdrawRoom { room_id }
             | Request::DiscardRoom { room_id, .. }
             | Request::AdoptLostRoom(AdoptedRoom { room_id, .. })

@@ -156,12 +156,17 @@ impl Registry {
         self.get_room_status(room_id)
     }
 
-    /// The room's row in the feed is superseded. Its key still expires.
-    pub(super) fn revive_room(&mut self, room_id: RoomId) -> RoomStatus {
+    /// The room's row in the feed is superseded.
+    pub(super) fn revive_room(&mut self, room_id: RoomId, key: Option<&Key>) -> RoomStatus {
         if self.get_room_status(room_id) == RoomStatus::Lost {
             self.lost_rooms.remove(room_id);
             self.feed.supersede_row(room_id);
             self.live_rooms.insert(room_id, None);
+            if let Some(key) =
+                key.filter(|key| self.find_key_row(key.key_hash).is_none_or(|row| row.room_id == room_id))
+            {
+                self.bind_key(key.key_hash.to_le_bytes(), KeyRow::new(room_id, key, false));
+            }
         }
         self.get_room_status(room_id)
     }

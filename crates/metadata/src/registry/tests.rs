@@ -205,7 +205,7 @@ fn a_revived_room_is_live_and_reaches_the_feed_with_its_result() {
     let mut fixture = Fixture::new();
     let room_id = fixture.create_room(1);
     fixture.apply_request(Request::MarkRoomLost { room_id, searched_status: RoomStatus::Live, retention_s: 60 });
-    assert_eq!(fixture.apply_request(Request::ReviveRoom { room_id }), Response::Room(RoomStatus::Live));
+    assert_eq!(fixture.apply_request(Request::ReviveRoom { room_id, key: None }), Response::Room(RoomStatus::Live));
     let page = fixture.read_feed(None);
     assert_eq!((page.ended_rooms, page.lost_rooms), (vec![], vec![]));
     fixture.advance_clock(100);
@@ -214,6 +214,23 @@ fn a_revived_room_is_live_and_reaches_the_feed_with_its_result() {
     assert_eq!(fixture.registry.get_room_status(room_id), RoomStatus::Live);
     fixture.end_room(room_id, 60);
     assert_eq!(fixture.read_feed(Some(page.cursor)).ended_rooms, [room_id]);
+}
+
+#[test]
+fn a_revived_room_regains_its_key_unless_another_room_has_it() {
+    for (lost_duration_s, is_key_reused) in [(10, false), (100, false), (100, true)] {
+        let mut fixture = Fixture::new();
+        let room_id = fixture.create_room(1);
+        fixture.apply_request(Request::MarkRoomLost { room_id, searched_status: RoomStatus::Live, retention_s: 60 });
+        fixture.advance_clock(lost_duration_s);
+        let expected_id = if is_key_reused { fixture.create_room(1) } else { room_id };
+        fixture.apply_request(Request::ReviveRoom { room_id, key: Some(build_key(1)) });
+        fixture.advance_clock(1000);
+        fixture.end_room(room_id, 60);
+        assert_eq!(fixture.find_room(1), Some(expected_id));
+        fixture.advance_clock(60);
+        assert_eq!(fixture.find_room(1), is_key_reused.then_some(expected_id));
+    }
 }
 
 #[test]
@@ -306,7 +323,7 @@ fn a_reloaded_registry_applies_entries_like_the_original() {
             let retention = Retention { age_s: random.random_range(0..20), retention_s: random.random_range(0..200) };
             let request = match random.random_range(0..10_000) {
                 0 => Request::ExpireResults { min_age_s: retention.retention_s },
-                1..100 => Request::ReviveRoom { room_id },
+                1..100 => Request::ReviveRoom { room_id, key: Some(build_key(room_id.0.into())) },
                 100..500 => Request::MarkRoomLost {
                     room_id,
                     searched_status: fixture.registry.get_room_status(room_id),
@@ -391,10 +408,40 @@ fn an_expiry_from_before_an_outage_closes_no_adopted_result() {
     fixture.apply_request(Request::ExpireResults { min_age_s: 60 });
     fixture.start_sweep();
     fixture.adopt_room(RoomId(1), 1, Some(590));
-    fixture.advance_clock(3009);
+    fixture.advance_clock(3599);
     assert_eq!(fixture.read_feed(None).ended_rooms, [RoomId(1)]);
     fixture.advance_clock(1);
     assert_eq!(fixture.registry.get_room_status(RoomId(1)), RoomStatus::Closed);
+}
+
+/// A holder's clock has run through the outage, in which no reader could get the result.
+#[test]
+fn a_sweep_keeps_a_result_that_is_older_than_its_retention() {
+    let mut fixture = Fixture::new();
+    fixture.start_sweep();
+    fixture.adopt_room(RoomId(1), 1, Some(5000));
+    assert_eq!(fixture.read_feed(None).ended_rooms, [RoomId(1)]);
+}
+
+/// The clock of a stopped server stands still.
+#[test]
+fn a_disk_that_comes_after_a_sweep_restores_no_deleted_result() {
+    for is_expired_by_operator in [false, true] {
+        let mut fixture = Fixture::new();
+        fixture.start_sweep();
+        fixture.adopt_room(RoomId(1), 1, Some(0));
+        fixture.registry.finish_sweep(SENDER_ID);
+        fixture.advance_clock(1000);
+        fixture.adopt_room(RoomId(2), 2, Some(0));
+        assert_eq!(fixture.read_feed(None).ended_rooms, [RoomId(1), RoomId(2)]);
+        match is_expired_by_operator {
+            true => _ = fixture.apply_request(Request::ExpireResults { min_age_s: 900 }),
+            false => fixture.advance_clock(2600),
+        }
+        fixture.remove_expired_rows();
+        fixture.adopt_room(RoomId(1), 1, Some(0));
+        assert_eq!((fixture.read_feed(None).ended_rooms, fixture.find_room(1)), (vec![], None));
+    }
 }
 
 #[test]
@@ -409,7 +456,7 @@ fn a_key_of_a_live_and_an_ended_room_without_players_is_refused_until_it_has_exp
             fixture.apply_request(Request::AdoptRoom(room));
         }
         fixture.registry.finish_sweep(SENDER_ID);
-        fixture.advance_clock(58);
+        fixture.advance_clock(59);
         assert_eq!(fixture.registry.find_binding(Some(1)), Err(RequestError::KeyContested));
         fixture.advance_clock(1);
         assert_eq!((fixture.find_room(1), fixture.registry.competing_keys.len()), (Some(live.0), 0));

@@ -1,0 +1,17 @@
+# A rebuild deleted results that no reader could get
+
+**Found** by two testers independently, on real processes. With `retention-s` 60, the registry had no leader for 75 s, and the feed gave 503. After the rebuild or the import, a complete feed lacked the rooms that had ended before, and their results were deleted from intact disks.
+
+**Cause.** A holder reports a result's age by its own running time, which includes the outage. A sweep kept that age for a room that it did not know, and closed one that was past its retention without a row.
+
+| Option | Verdict |
+|---|---|
+| Stop the archive's clock without a leader | A server on a full disk needs that clock to free space before it reaches the registry. Ages also order the rooms of a key. |
+| Subtract the time since the holder last heard a leader | It is in memory only, and operators restart servers in a long outage. |
+| **A sweep starts every retention again,** as it did for the rooms that it knew | Chosen |
+
+**Cost.** After a rebuild or the upgrade, results stay for up to one more retention. A pack can still hold results that the lost registry had closed, about 1/32 of a retention's worth, and those return after a restart and a rebuild.
+At the upgrade they do not: a result that had expired before the server started is reported without a retention. So a second start during a blocked import drops those whose retention has passed by then, as the earlier release would have.
+
+**Tests.** `a_sweep_keeps_a_result_that_is_older_than_its_retention` failed before the fix. Two tests asserted the exact second at which an adopted result expires, and now assert that of the new rule:
+`an_expiry_from_before_an_outage_closes_no_adopted_result` and `a_key_of_a_live_and_an_ended_room_without_players_is_refused_until_it_has_expired_for_the_ended_one`.
