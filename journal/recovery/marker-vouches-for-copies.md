@@ -33,10 +33,10 @@ So a copy is either always verified or never. It was always, to let an operator 
 **Still open, and not closable on one host:** a snapshot or an untouched original, after a run on another host or with another marker directory. The host then has exactly the bytes of a plain restart.
 The recovery rules tolerate one such disk in a room, and the fault model lists two.
 
-**Cost.** A copied directory needs both other servers if its rooms have lost their majority just then. `mv` within a file system keeps the proof. A marker of format 1 has no time, so the first start after the upgrade is unverified.
+**Cost.** A copied directory needs both other servers if its rooms have lost their majority just then. `mv` within a file system keeps the proof.
 
 **Tests.** `a_backup_that_overwrites_its_marker_in_place_proves_nothing`, `a_copy_with_the_same_inode_number_on_a_new_tmpfs_proves_nothing`, `a_copy_that_matches_its_marker_needs_both_others`,
-`a_marker_of_version_1_exposes_an_old_disk_and_passes_on_its_loss`. The last matters because the format had changed without its version, so a released server's marker was misread.
+`a_marker_of_version_1_exposes_an_old_disk_and_passes_on_its_loss`. [Markers of format 1](upgrade-discards-markers.md) have their own rule.
 
 | Replaced test | Now | Why |
 |---|---|---|

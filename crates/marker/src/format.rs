@@ -10,11 +10,11 @@
 //! A sync overwrites only `progress`. A kill can interrupt that write between two pages, but no integer spans two, and
 //! each is valid with its old or its new value.
 //!
-//! Version 1 has no `write_time_us`, `binding_hash`, `is_diverged` or `run_start`, and another checksum. Nothing shows that
-//! such a marker is no copy, so it can expose a disk but not verify one.
+//! Version 1 has no `write_time_us`, `binding_hash`, `is_diverged` or `run_start`, and its checksum is seeded with the
+//! hash of its binding.
 
 use framelog_protocol::{BootId, DecodeError, Reader, Writer};
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::marker::MarkedLog;
 use crate::{LogId, Marker};
@@ -58,24 +58,37 @@ impl Marker {
 
     /// The result verifies no disk if it was encoded with another `binding`, or if `change_time_us`, the `ctime` of its file,
     /// is not that of its last write. No program can set that time, so it exposes a copy over the original file.
+    /// A marker of version 1 verifies none either; see [`Self::decode_version_1`].
     pub fn decode(bytes: &[u8], binding: &[u8], change_time_us: u64) -> Result<Self, DecodeError> {
         let reader = &mut Reader::new(bytes);
         let write_time_us = reader.read_u64()?;
-        let Ok((marker, binding_hash)) = Self::decode_version(reader, FORMAT_VERSION) else {
-            return Ok(Self::decode_version(&mut Reader::new(bytes), 1)?.0);
+        let Ok((marker, binding_hash)) = Self::decode_version(reader, FORMAT_VERSION, Some(0)) else {
+            return Ok(Self::decode_version(&mut Reader::new(bytes), 1, None)?.0);
         };
         let is_unchanged = change_time_us <= write_time_us.saturating_add(MAX_WRITE_DELAY_US)
             && write_time_us <= change_time_us.saturating_add(MAX_FILE_CLOCK_LAG_US);
         Ok(Self { is_proof: is_unchanged && binding_hash == xxh3_64(binding), ..marker })
     }
 
-    /// Reads from `log_count` on. Returns a marker that is no proof, and its `binding_hash`.
-    fn decode_version(reader: &mut Reader, version: u8) -> Result<(Self, u64), DecodeError> {
+    /// The result can verify a disk, so the caller must have evidence that neither the file nor the disk is a copy.
+    pub fn decode_version_1(bytes: &[u8], binding: &[u8]) -> Result<Self, DecodeError> {
+        let (marker, _) = Self::decode_version(&mut Reader::new(bytes), 1, Some(xxh3_64(binding)))?;
+        Ok(Self { is_proof: true, ..marker })
+    }
+
+    /// Reads from `log_count` on, and ignores the checksum without a `checksum_seed`. Returns a marker that is no proof, and
+    /// its `binding_hash`.
+    fn decode_version(
+        reader: &mut Reader,
+        version: u8,
+        checksum_seed: Option<u64>,
+    ) -> Result<(Self, u64), DecodeError> {
         let is_current = version == FORMAT_VERSION;
         let progress = (0..reader.read_u64()?)
             .map(|_| Ok((reader.read_u64()?, reader.read_u64()?)))
             .collect::<Result<Vec<_>, DecodeError>>()?;
-        if reader.read_u64()? != xxh3_64(reader.get_remaining()) && is_current {
+        let checksum = reader.read_u64()?;
+        if checksum_seed.is_some_and(|seed| checksum != xxh3_64_with_seed(reader.get_remaining(), seed)) {
             return Err(DecodeError::Invalid("marker checksum"));
         }
         reader.read_version("marker", version)?;

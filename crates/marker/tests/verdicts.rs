@@ -240,15 +240,19 @@ fn a_marker_with_another_binding_or_change_time_exposes_an_old_disk_but_verifies
 /// This crate in format version 1 has encoded the file, in the second boot of a run that began on a backup.
 #[test]
 fn a_marker_of_version_1_exposes_an_old_disk_and_passes_on_its_loss() {
-    let markers = [Marker::decode(include_bytes!("fixtures/version-1.marker"), b"", 0).unwrap()];
-    let start_on_log = |last_sequence| {
+    let bytes = include_bytes!("fixtures/version-1.marker");
+    let (copy, original) =
+        (Marker::decode(bytes, b"", 0).unwrap(), Marker::decode_version_1(bytes, b"binding").unwrap());
+    assert!(Marker::decode_version_1(bytes, b"other").is_err());
+    let start_on_log = |marker: &Marker, last_sequence| {
         let (boot_ids, new_boot_id) = (Vec::from([11, 12, 13].map(BootId)), BootId(1));
         let log =
             RestoredLog { id: LogId(0), boot_ids, new_boot_id, first_sequence: 1, last_sequence, is_corrupt: false };
-        start_boot(&markers, &[log]).proofs[0]
+        start_boot(std::slice::from_ref(marker), &[log]).proofs[0]
     };
-    assert_eq!(start_on_log(30), DiskProof { boot_count_since_loss: Some(3), ..DiskProof::UNVERIFIED });
-    assert_eq!(start_on_log(29), OUTDATED);
+    assert_eq!(start_on_log(&copy, 30), DiskProof { boot_count_since_loss: Some(3), ..DiskProof::UNVERIFIED });
+    assert_eq!(start_on_log(&original, 30), DiskProof { verified_boot_count: 3, ..OUTDATED });
+    assert_eq!([&copy, &original].map(|marker| start_on_log(marker, 29)), [OUTDATED; 2]);
 }
 
 #[test]

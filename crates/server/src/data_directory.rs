@@ -26,10 +26,11 @@ use rand::{Rng, SeedableRng};
 use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW};
 use serde::{Deserialize, Serialize};
 
-use crate::marker_file::identify_inode;
+use crate::marker_file::{DiskIdentity, identify_inode};
 
 /// Version 1 has no history files, checkpoints in the WAL or archive packs, and a WAL in each `wal/THREAD/`.
-const LAYOUT_VERSION: u32 = 2;
+/// Version 2 has no `registry/`.
+const LAYOUT_VERSION: u32 = 3;
 
 #[derive(Serialize, Deserialize)]
 struct Identity {
@@ -108,16 +109,17 @@ impl DataDirectory {
         self.file_system.get_disk_space(&self.path).with_context(describe_failure)
     }
 
-    /// Returns what differs for a copy of this directory that was made or restored file by file. It also renews the modification
-    /// time of `identity.toml`, so that a tool which restores only changed files, like `rsync`, replaces that one too.
-    pub fn claim_identity(&self) -> Result<Vec<u8>> {
+    /// Returns the inode of `identity.toml`, and the birth time of `wal`, which no upgrade replaces. It also renews the former's
+    /// modification time, so that a tool which restores only changed files, like `rsync`, replaces that one too.
+    pub fn claim_identity(&self) -> Result<DiskIdentity> {
         let path = self.path.join("identity.toml");
         let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
         let times = Timestamps { last_access: now, last_modification: now };
         if let Err(error) = rustix::fs::utimensat(CWD, &path, &times, AtFlags::empty()) {
             tracing::warn!(%error, "cannot set the modification time of {}", path.display());
         }
-        Ok(identify_inode(&path.metadata().with_context(|| format!("cannot read {}", path.display()))?))
+        let inode = identify_inode(&path.metadata().with_context(|| format!("cannot read {}", path.display()))?);
+        Ok(DiskIdentity { inode, birth_time: self.get_wal_path().metadata().and_then(|wal| wal.created()).ok() })
     }
 
     pub fn get_file_system(&self) -> Arc<dyn FileSystem> {
@@ -194,9 +196,11 @@ mod tests {
             std::fs::write(&identity_path, format!("layout_version = {version}\nserver_id = 7\n")).unwrap();
             DataDirectory::open(Arc::new(RealFileSystem), directory.path(), ServerId(7))
         };
-        open_version(1).unwrap();
-        assert_eq!(std::fs::read_to_string(&identity_path).unwrap(), "layout_version = 2\nserver_id = 7\n");
-        let message = format!("{:#}", open_version(3).unwrap_err());
-        assert!(message.ends_with("it has layout version 3, but this build reads versions 1 to 2"), "{message}");
+        for version in [1, 2] {
+            open_version(version).unwrap();
+            assert_eq!(std::fs::read_to_string(&identity_path).unwrap(), "layout_version = 3\nserver_id = 7\n");
+        }
+        let message = format!("{:#}", open_version(4).unwrap_err());
+        assert!(message.ends_with("it has layout version 4, but this build reads versions 1 to 3"), "{message}");
     }
 }

@@ -3,12 +3,14 @@
 //! The directory may be shared with other users and other clusters. So a file has a random name, only its owner can
 //! open it, and the files of other users are never read. A running server holds a lock on its file.
 
+mod migration;
+
 use std::fs::{self, DirBuilder, File, Metadata};
 use std::io::{self, Read, Seek};
 use std::os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
-use std::time::UNIX_EPOCH;
+use std::time::{SystemTime, UNIX_EPOCH};
 
 use anyhow::{Context, Result, ensure};
 use framelog_fs::ignore_not_found;
@@ -26,6 +28,14 @@ type LockedFile = (File, PathBuf);
 /// The writers of both WALs update it, and the disk monitor repairs it.
 pub(crate) type SharedMarkerFile = Arc<Mutex<MarkerFile>>;
 
+/// What differs for a data directory that was copied or restored file by file.
+#[derive(Debug)]
+pub(crate) struct DiskIdentity {
+    /// See [`identify_inode`].
+    pub inode: Vec<u8>,
+    pub birth_time: Option<SystemTime>,
+}
+
 /// The markers of one server id.
 #[derive(Debug)]
 pub(crate) struct MarkerDirectory {
@@ -39,8 +49,7 @@ pub(crate) struct MarkerDirectory {
 #[derive(Debug)]
 pub(crate) struct MarkerFile {
     marker: Marker,
-    /// See [`DataDirectory::claim_identity`](crate::data_directory::DataDirectory::claim_identity).
-    disk_identity: Vec<u8>,
+    disk_identity: DiskIdentity,
     /// `None` while no file can be stored.
     locked_file: Option<LockedFile>,
     byte_count: u64,
@@ -68,7 +77,7 @@ impl MarkerDirectory {
     }
 
     /// Stores the marker of the boot that has restored `logs`, if it can, and returns the proof for each of them.
-    pub fn start_boot(&self, logs: &[RestoredLog], disk_identity: Vec<u8>) -> (SharedMarkerFile, Vec<DiskProof>) {
+    pub fn start_boot(&self, logs: &[RestoredLog], disk_identity: DiskIdentity) -> (SharedMarkerFile, Vec<DiskProof>) {
         let (markers, mut files): (Vec<_>, Vec<_>) =
             self.lock_related_markers(logs, &disk_identity).into_iter().unzip();
         let BootStart { verdict, mut proofs, marker, replaced_index } = start_boot(&markers, logs);
@@ -127,7 +136,11 @@ impl MarkerDirectory {
 
     /// Returns the markers that concern `logs`, each with its locked file unless a running server has that lock.
     /// It also deletes the markers beyond [`MAX_MARKER_COUNT`].
-    fn lock_related_markers(&self, logs: &[RestoredLog], disk_identity: &[u8]) -> Vec<(Marker, Option<LockedFile>)> {
+    fn lock_related_markers(
+        &self,
+        logs: &[RestoredLog],
+        disk_identity: &DiskIdentity,
+    ) -> Vec<(Marker, Option<LockedFile>)> {
         let paths = self.list_markers().unwrap_or_else(|error| {
             tracing::warn!(%error, "cannot list the markers in {}", self.path.display());
             Vec::new()
@@ -248,8 +261,8 @@ pub(crate) fn identify_inode(metadata: &Metadata) -> Vec<u8> {
 }
 
 /// Returns what differs for any copy of the file with `metadata`, or of the disk. Each `tmpfs` numbers its inodes from 1.
-fn get_binding(metadata: &Metadata, disk_identity: &[u8]) -> Vec<u8> {
-    [&metadata.dev().to_le_bytes()[..], &identify_inode(metadata), disk_identity].concat()
+fn get_binding(metadata: &Metadata, disk_identity: &DiskIdentity) -> Vec<u8> {
+    [&metadata.dev().to_le_bytes()[..], &identify_inode(metadata), &disk_identity.inode].concat()
 }
 
 #[expect(clippy::disallowed_methods, reason = "it is compared only with the time that the kernel gives the same write")]
@@ -257,12 +270,13 @@ fn get_unix_time_us() -> u64 {
     UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
-fn read_marker(mut file: &File, disk_identity: &[u8]) -> Option<Marker> {
+fn read_marker(mut file: &File, disk_identity: &DiskIdentity) -> Option<Marker> {
     let mut bytes = Vec::new();
     file.rewind().and_then(|()| file.read_to_end(&mut bytes)).ok()?;
     let metadata = file.metadata().ok()?;
     let change_time_us = (metadata.ctime() * 1_000_000 + metadata.ctime_nsec() / 1000) as u64;
-    Marker::decode(&bytes, &get_binding(&metadata, disk_identity), change_time_us).ok()
+    migration::decode_original_marker(&bytes, &metadata, disk_identity.birth_time)
+        .or_else(|| Marker::decode(&bytes, &get_binding(&metadata, disk_identity), change_time_us).ok())
 }
 
 /// Creates the directory `path` if needed. A marker on a disk could be restored together with the WAL.
@@ -290,8 +304,8 @@ fn log_verdict(verdict: Verdict) {
     match verdict {
         Verdict::Verified => tracing::info!("the disk is verified: it has every write that its marker names"),
         Verdict::Unverified => tracing::info!(
-            "the disk is unverified: it is new or a copy, its host has rebooted or changed, or its marker is not as this \
-             release left it"
+            "the disk is unverified: it is new or a copy, its host has rebooted or changed, or another program has \
+             changed its marker"
         ),
         Verdict::Outdated => tracing::warn!(
             "the disk is outdated: it lacks writes that this server has acknowledged, as a backup or a corrupt WAL does. Its \

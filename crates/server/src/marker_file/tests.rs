@@ -9,11 +9,12 @@ use framelog_net::Notifier;
 use framelog_protocol::BootId;
 use framelog_wal::SharedWal;
 use tempfile::TempDir;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use super::*;
 use crate::wal_writer::create_wal_channel;
 
-const DISK_IDENTITY: &[u8] = b"disk";
+const DISK_IDENTITY: DiskIdentity = DiskIdentity { inode: Vec::new(), birth_time: Some(UNIX_EPOCH) };
 const VERIFIED: DiskProof = DiskProof { verified_boot_count: 2, ..DiskProof::UNVERIFIED };
 const OUTDATED: DiskProof = DiskProof { is_outdated: true, ..DiskProof::UNVERIFIED };
 
@@ -32,14 +33,14 @@ fn create_log(boot_ids: &[u64], new_boot_id: u64, last_sequence: u64) -> Restore
 
 fn start_on_log(memory: &TempDir, boot_ids: &[u64], last_sequence: u64) -> (SharedMarkerFile, DiskProof) {
     let log = create_log(boot_ids, rand::random(), last_sequence);
-    let (file, proofs) = open_directory(memory).start_boot(&[log], DISK_IDENTITY.into());
+    let (file, proofs) = open_directory(memory).start_boot(&[log], DISK_IDENTITY);
     (file, proofs[0])
 }
 
 /// Returns the directory of a server in boot 7, which has synchronized 5 batches. The server runs until it is dropped.
 fn run_first_boot(memory: &TempDir) -> MarkerDirectory {
     let directory = open_directory(memory);
-    directory.start_boot(&[create_log(&[], 7, 0)], DISK_IDENTITY.into());
+    directory.start_boot(&[create_log(&[], 7, 0)], DISK_IDENTITY);
     sync_batches(&directory, 5);
     directory
 }
@@ -133,6 +134,37 @@ fn a_copy_with_the_same_inode_number_on_a_new_tmpfs_proves_nothing() {
     assert_eq!(proof, DiskProof::UNVERIFIED);
 }
 
+/// Writes the marker of format version 1 that boot 7 has after 5 batches, 200 ms after the creation of its file.
+fn write_version_1_marker(path: &Path) {
+    let file = File::create_new(path).unwrap();
+    let (boot_id, inode) = (fs::read("/proc/sys/kernel/random/boot_id").unwrap(), file.metadata().unwrap().ino());
+    let binding_hash = xxh3_64(&[&boot_id[..], &inode.to_le_bytes()].concat());
+    let run = [&[1, 0][..], &[0; 12], &1u32.to_le_bytes(), &1u32.to_le_bytes(), &7u64.to_le_bytes()].concat();
+    let header = [1, 5, 1, xxh3_64_with_seed(&run, binding_hash)].map(u64::to_le_bytes);
+    std::thread::sleep(Duration::from_millis(200));
+    file.write_all_at(&[header.as_flattened(), &run].concat(), 0).unwrap();
+}
+
+#[test]
+fn a_marker_of_version_1_is_replaced_and_verifies_only_if_neither_it_nor_the_disk_is_restored() {
+    for (is_file_restored, is_disk_restored) in [(false, false), (true, false), (false, true)] {
+        let memory = create_memory_directory();
+        let path = memory.path().join("framelog-marker-1-0");
+        write_version_1_marker(&path);
+        let metadata = path.metadata().unwrap();
+        let write_time = metadata.modified().unwrap();
+        if is_file_restored {
+            File::open(&path).unwrap().set_modified(write_time - Duration::from_millis(1)).unwrap();
+        }
+        let birth_time = Some(if is_disk_restored { write_time } else { UNIX_EPOCH });
+        let disk_identity = DiskIdentity { birth_time, ..DISK_IDENTITY };
+        let (file, proofs) = open_directory(&memory).start_boot(&[create_log(&[7], 8, 5)], disk_identity);
+        // `tmpfs` has birth times from Linux 5.18 on.
+        let is_proof = !is_file_restored && !is_disk_restored && metadata.created().is_ok();
+        assert_eq!((get_path(&file), proofs[0]), (path, if is_proof { VERIFIED } else { DiskProof::UNVERIFIED }));
+    }
+}
+
 #[test]
 fn a_running_server_stores_a_deleted_moved_or_truncated_marker_again() {
     let changes: [fn(&Path); 4] = [
@@ -197,7 +229,7 @@ fn old_markers_are_deleted_unless_their_server_runs() {
 fn a_marker_that_cannot_be_stored_keeps_its_verdict_and_is_stored_later() {
     let memory = create_memory_directory();
     let mut directory = MarkerDirectory { name_prefix: "too-long".repeat(40), ..open_directory(&memory) };
-    assert_eq!(directory.start_boot(&[create_log(&[], 7, 5)], DISK_IDENTITY.into()).1, [OUTDATED]);
+    assert_eq!(directory.start_boot(&[create_log(&[], 7, 5)], DISK_IDENTITY).1, [OUTDATED]);
     sync_batches(&directory, 9);
     assert_eq!(directory.repair_marker(), Some(false));
     directory.name_prefix = open_directory(&memory).name_prefix;
