@@ -38,13 +38,21 @@ impl Directory {
         self.holders.len()
     }
 
-    /// A `lifetime_s` of 0 withdraws the publication.
-    pub fn publish_holder(&mut self, now_us: u64, room_id: RoomId, node_id: NodeId, lifetime_s: u32) {
+    /// A `lifetime_s` of 0 withdraws the publication. A full list drops its oldest holder, but none that `is_staying` before
+    /// all others: such a holder may not publish the room again for its whole retention.
+    pub fn publish_holder(
+        &mut self,
+        now_us: u64,
+        room_id: RoomId,
+        node_id: NodeId,
+        lifetime_s: u32,
+        is_staying: impl Fn(NodeId) -> bool,
+    ) {
         let holders = self.holders.entry(room_id).or_default();
         let earlier = holders.iter().position(|holder| holder.node_id == node_id).map(|index| holders.remove(index));
         if lifetime_s > 0 {
             if holders.is_full() {
-                holders.remove(0);
+                holders.remove(holders.iter().position(|holder| !is_staying(holder.node_id)).unwrap_or(0));
             }
             // A delayed publication of a live room must not shorten the retention that its end has published.
             let is_live = lifetime_s == PUBLICATION_LIFETIME_S;
@@ -83,11 +91,21 @@ mod tests {
     use super::*;
 
     #[test]
+    fn holders_that_have_left_do_not_displace_those_that_stay() {
+        let mut directory = Directory::default();
+        let node_ids = Vec::from_iter((0..20).map(|index| NodeId { server_id: ServerId(index), thread_index: 0 }));
+        for node_id in &node_ids {
+            directory.publish_holder(0, RoomId(1), *node_id, 1000, |node_id| node_ids[..2].contains(&node_id));
+        }
+        assert_eq!(directory.find_holders(0, RoomId(1))[..], [&node_ids[..2], &node_ids[16..]].concat());
+    }
+
+    #[test]
     fn a_purge_of_many_rooms_is_spread_over_calls_and_reaches_every_room() {
         let mut directory = Directory::default();
         let node_id = NodeId { server_id: ServerId(0), thread_index: 0 };
         for index in 0..100_000 {
-            directory.publish_holder(0, RoomId(index), node_id, if index % 2 == 0 { 1 } else { 1000 });
+            directory.publish_holder(0, RoomId(index), node_id, if index % 2 == 0 { 1 } else { 1000 }, |_| true);
         }
         directory.remove_expired(10_000_000);
         assert!(directory.get_record_count() > 90_000, "one call visited over a fifth of the rooms");

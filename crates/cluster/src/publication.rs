@@ -1,5 +1,6 @@
 //! Connects the local rooms and the local part of the directory to the [`Publisher`](crate::publisher::Publisher).
 
+use framelog_archive::Membership;
 use framelog_protocol::{Member, RoomId};
 
 use crate::message::{Context, Message};
@@ -48,8 +49,9 @@ impl State {
     pub fn handle_publication_message(&mut self, context: &mut Context, sender: &Member, message: PublicationMessage) {
         match message {
             PublicationMessage::Batch { batch_id, publications } => {
+                let is_staying = |node_id| self.membership.get_view().find_member(node_id).is_some();
                 for Publication { room_id, lifetime_s } in publications {
-                    self.directory.publish_holder(self.now_us, room_id, sender.id.node_id, lifetime_s);
+                    self.directory.publish_holder(self.now_us, room_id, sender.id.node_id, lifetime_s, is_staying);
                 }
                 context.send_message(sender, Message::Publication(PublicationMessage::Acknowledgement { batch_id }));
             }

@@ -1,13 +1,14 @@
 //! Answers to other nodes' requests, in the roles of adviser, directory owner, first leader and holder.
 
+use arrayvec::ArrayVec;
 use framelog_protocol::{EndReason, RoomId};
 use rand::Rng;
 
-use crate::RoomInfo;
 use crate::load::{NodeLoad, STANDARD_ROOM_COST};
 use crate::lost_rooms::iter_related_ids;
 use crate::message::{Caller, Context, Reply, Request};
 use crate::state::State;
+use crate::{NodeState, RoomInfo};
 
 /// The time in which holders publish their rooms to a new owner, after the last change of the member list.
 const PUBLICATION_DELAY_US: u64 = 500_000;
@@ -60,8 +61,12 @@ impl State {
 
     fn find_holders(&self, room_id: RoomId) -> Reply {
         let view = self.membership.get_view();
-        let mut node_ids = self.directory.find_holders(self.now_us, room_id);
-        for node_id in iter_related_ids(room_id).flat_map(|id| self.directory.find_holders(self.now_us, id)) {
+        let record_ids = std::iter::once(room_id).chain(iter_related_ids(room_id));
+        let mut listed_ids = Vec::from_iter(record_ids.flat_map(|id| self.directory.find_holders(self.now_us, id)));
+        // The reply may not have space for all.
+        listed_ids.sort_by_key(|node_id| view.get_entry(*node_id).is_none_or(|entry| entry.state == NodeState::Down));
+        let mut node_ids = ArrayVec::new();
+        for node_id in listed_ids {
             if !node_ids.contains(&node_id) && !node_ids.is_full() {
                 node_ids.push(node_id);
             }

@@ -41,7 +41,7 @@ impl Holders {
         let mut holders = Self::new(placement_key);
         for member_id in member_ids {
             let evidence = if member_id.boot_id == BootId::UNKNOWN { Evidence::None } else { Evidence::Expected };
-            holders.set_evidence(member_id, evidence);
+            holders.set_evidence(member_id, evidence, |_| true);
         }
         holders
     }
@@ -64,14 +64,15 @@ impl Holders {
         Some(if holder.member_id == member_id { holder.evidence } else { Evidence::None })
     }
 
-    /// Lists `member_id`. If the list is full, the holder with the weakest evidence is dropped.
-    pub fn set_evidence(&mut self, mut member_id: MemberId, evidence: Evidence) {
+    /// Lists `member_id`. If the list is full, the holder with the weakest evidence is dropped, but none that
+    /// `is_running` before all others. The acknowledgements of servers that have left would otherwise fill the list for good.
+    pub fn set_evidence(&mut self, mut member_id: MemberId, evidence: Evidence, is_running: impl Fn(NodeId) -> bool) {
         if evidence == Evidence::None {
             member_id.boot_id = BootId::UNKNOWN;
         }
         self.retain_nodes(|node_id| node_id != member_id.node_id);
         if self.holders.is_full() {
-            self.holders.sort_by_key(|holder| holder.evidence);
+            self.holders.sort_by_key(|holder| (is_running(holder.member_id.node_id), holder.evidence));
             self.holders.remove(0);
         }
         self.holders.push(Holder { member_id, evidence });

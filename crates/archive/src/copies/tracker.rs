@@ -88,7 +88,7 @@ impl Tracker {
         membership: &dyn Membership,
     ) {
         let Some(mut holders) = self.get_holders(room_id).cloned() else { return };
-        holders.set_evidence(member_id, evidence);
+        holders.set_evidence(member_id, evidence, |node_id| membership.find_member(node_id).is_some());
         if self.planner.can_forget_absent_holders(&holders, membership) {
             holders.retain_nodes(|node_id| membership.find_member(node_id).is_some());
         }

@@ -118,3 +118,20 @@ fn a_peers_verification_counts_as_progress_while_it_advances() {
     network.run_for_ms(100);
     assert!(!has_progress(&mut network));
 }
+
+#[test]
+fn staggered_drains_of_nine_of_twelve_servers_all_complete() {
+    for seed in 0..4 {
+        let mut network = Network::new(12, seed);
+        network.end_rooms(300, 100);
+        network.run_for_ms(2000);
+        for index in 3..12 {
+            network.begin_drain(index);
+            network.remove_from_view(index);
+            network.run_for_ms(1500);
+        }
+        network.wait_until(5000, |network| (3..12).all(|index| network.is_handed_over(index)));
+        network
+            .wait_until(30_000, |network| (0..3).all(|index| network.get_metrics(index).under_replicated_count == 0));
+    }
+}
