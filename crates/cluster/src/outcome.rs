@@ -18,7 +18,7 @@ impl OutcomeTally {
     pub(crate) fn from_history(history: &History) -> Option<Self> {
         let iter_groups = || history.get_creation().seat_groups.iter().copied();
         let get_status = |seats| history.get_group_state(seats).map(|state| state.status);
-        let get_vote = |seats| history.get_outcome(seats).filter(|_| get_status(seats) != Some(SeatStatus::Kicked));
+        let get_vote = |seats| history.get_counted_outcome(seats);
         let iter_votes = || iter_groups().filter_map(get_vote);
         let count_votes = |outcome: &Outcome| iter_votes().filter(|other| *other == outcome).count();
         let outcome = match history.get_verdict() {

@@ -103,7 +103,16 @@ impl Control {
                 }),
             },
             Self::Kick { seat, generation } => match find_group(seat, generation)? {
-                (_, state) if state.generation > generation || state.is_closed() => Ok(ControlStep::Done { frame: 0 }),
+                (_, state) if state.generation > generation => Ok(ControlStep::Done { frame: 0 }),
+                (seats, state) if state.is_closed() => {
+                    let mut supervision = get_supervision();
+                    supervision.late_kicked_seats.0 |= seats.0;
+                    // A verdict is the last supervision, and outweighs all outcomes.
+                    let is_due = history.get_counted_outcome(seats).is_some()
+                        && supervision.verdict.is_none()
+                        && !history.has_ended();
+                    Ok(if is_due { ControlStep::Supervise(supervision) } else { ControlStep::Done { frame: 0 } })
+                }
                 (seats, _) => check_room(None).map(|()| ControlStep::Append(Entry::Kicked { seats })),
             },
             Self::Reopen { seat, generation, .. } => match find_group(seat, generation)? {

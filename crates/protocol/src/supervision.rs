@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Annotation, Outcome, Writer};
+use crate::{Annotation, Outcome, SeatSet, Writer};
 
 /// While a room is paused or awaits a verdict, its leader logs the [`Supervision`] at this interval. That is progress to
 /// a client of any release, whose `pause_timeout_ms` is at least twice as long.
@@ -39,6 +39,8 @@ pub struct Supervision {
     pub has_referee: bool,
     pub verdict_wait_ms: u32,
     pub verdict: Option<Verdict>,
+    /// The seats that were kicked after they had closed with an outcome. Games reject a second closing entry for a seat.
+    pub late_kicked_seats: SeatSet,
 }
 
 impl Supervision {

@@ -355,6 +355,30 @@ fn majority_of_outcomes_ends_the_match_whenever_the_leader_dies() {
 }
 
 #[test]
+fn a_kick_voids_the_outcome_of_a_player_who_has_left_and_not_that_of_the_next_one() {
+    let mut world = start_match(SETTINGS.with_seat_count(4), [Feature::Outcomes, Feature::Backfill]);
+    let room_id = world.get_room().room_id;
+    world.players[0].session.submit_outcome(5, "seat 0 wins").unwrap();
+    world.run_for_ms(300);
+    world.players[0].session.leave();
+    world.run_for_ms(500);
+    assert_eq!(inspect_room(&mut world).outcomes.unwrap().agreeing_seats, SeatSet(1));
+    let response = world.call_api(ApiRequest::KickSeat { room_id, seat: 0, generation: None });
+    assert!(matches!(&response, ApiResponse::Room(info) if info.outcomes.is_none()), "{response:?}");
+    kill_leader_after(&mut world, 0);
+    world.run_for_ms(500);
+    assert_eq!(inspect_room(&mut world).outcomes, None);
+
+    let request = ApiRequest::CreateSeatToken { room_id, seat: 0, is_backfill: true, players: Vec::new() };
+    let ApiResponse::SeatToken { token, .. } = world.call_api(request) else { panic!("the backfill has failed") };
+    let index = world.add_player(&token, SessionConfig::default());
+    world.run_for_ms(2000);
+    world.players[index].session.submit_outcome(6, "seat 1 wins").unwrap();
+    world.run_for_ms(300);
+    assert_eq!(inspect_room(&mut world).outcomes.unwrap().agreeing_seats, SeatSet(1));
+}
+
+#[test]
 fn outcome_counts_from_a_session_that_claims_its_seat_after_the_last_frame() {
     let mut world = start_match(SETTINGS.with_frame_limit(120), [Feature::Outcomes]);
     let follower = (world.get_leader() + 1) % 3;

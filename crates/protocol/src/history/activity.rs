@@ -123,6 +123,15 @@ impl History {
         self.find_player(seats)?.outcome.as_ref()
     }
 
+    /// Like [`Self::get_outcome`], but `None` after a kick.
+    pub fn get_counted_outcome(&self, seats: SeatSet) -> Option<&Outcome> {
+        let is_kicked = || {
+            self.get_group_state(seats).is_some_and(|state| state.status == SeatStatus::Kicked)
+                || self.get_supervision().is_some_and(|state| seats.is_subset(state.late_kicked_seats))
+        };
+        self.get_outcome(seats).filter(|_| !is_kicked())
+    }
+
     /// Returns the latest report of the session that holds `seats`.
     pub fn get_seat_stats(&self, seats: SeatSet) -> Option<SeatStats> {
         self.find_player(seats)?.stats
@@ -148,7 +157,7 @@ impl History {
         let (mut open_count, mut open_outcome_count, mut outcome_count) = (0, 0, 0);
         for &seats in &self.cold.creation.seat_groups {
             let Some(state) = self.get_group_state(seats) else { continue };
-            let has_outcome = state.status != SeatStatus::Kicked && self.get_outcome(seats).is_some();
+            let has_outcome = self.get_counted_outcome(seats).is_some();
             open_count += usize::from(!state.is_closed());
             open_outcome_count += usize::from(has_outcome && !state.is_closed());
             outcome_count += usize::from(has_outcome);
@@ -260,6 +269,7 @@ impl History {
             (player.command_count, player.stats) = (0, None);
             if !is_same_player {
                 (player.outcome, player.command_frames.former) = (None, player.command_frames.latest);
+                self.cold.supervision.iter_mut().for_each(|state| state.late_kicked_seats.0 &= !seats.0);
             }
         }
     }
