@@ -120,10 +120,13 @@ impl LossSearch {
         let is_exhaustive = agreeing_count == self.targets.len()
             && context.now_us < round.started_us + REMOVAL_LIFETIME_US
             && covers_all_servers(context, view, has_answered);
-        let is_lost =
-            |evidence| evidence == RoomEvidence::LossVerdict || evidence == RoomEvidence::None && is_exhaustive;
+        // A room that has ended went on without any replica that has a verdict, and a silent server may have its result.
+        let is_lost = |status, evidence| match evidence {
+            RoomEvidence::LossVerdict => is_exhaustive || !matches!(status, RoomStatus::Ended { .. }),
+            _ => evidence == RoomEvidence::None && is_exhaustive,
+        };
         let rooms = self.room_ids.iter().copied().zip(self.statuses.iter().copied()).zip(best_evidence);
-        rooms.filter(|(_, evidence)| is_lost(*evidence)).map(|(room, _)| room).collect()
+        rooms.filter(|((_, status), evidence)| is_lost(*status, *evidence)).map(|(room, _)| room).collect()
     }
 }
 

@@ -66,6 +66,8 @@ pub(crate) struct RoomQuery {
     registry_result: Option<RequestResult>,
     /// Whether any holder has described the room.
     has_description: bool,
+    /// Whether a description has had a leader or an end.
+    has_recovered: bool,
     /// The voters of the latest description, if that had no current leader.
     paused_replicas: Vec<Member>,
     /// Whether two owners have answered in the latest round, and every holder that they list is running.
@@ -87,6 +89,7 @@ impl RoomQuery {
             has_asked_registry: false,
             registry_result: None,
             has_description: false,
+            has_recovered: false,
             paused_replicas: Vec::new(),
             are_holders_running: false,
             control: None,
@@ -123,10 +126,8 @@ impl RoomQuery {
         if !(reply_count >= 2 && node_ids.len() >= 3 || round.is_settled(context, timeout_us)) {
             return None;
         }
-        if self.kind == QueryKind::Locate {
-            // A drain hands over only once no client needs its replicas, so the search need not wait for that node.
-            node_ids.retain(|&node_id| !view.get_entry(node_id).is_some_and(|entry| entry.has_handed_over));
-        }
+        // A drain hands over all records, and only once no client needs its replicas, so nothing waits for that node.
+        node_ids.retain(|&node_id| !view.get_entry(node_id).is_some_and(|entry| entry.has_handed_over));
         let entries = node_ids.iter().filter_map(|&node_id| view.get_entry(node_id));
         let holders: Vec<Member> = entries.filter(|e| e.state != NodeState::Down).map(|entry| *entry.member).collect();
         self.are_holders_running = reply_count >= 2 && !is_view_outdated && holders.len() == node_ids.len();
@@ -137,32 +138,36 @@ impl RoomQuery {
         holders.is_empty().then(|| self.consult_registry(round, context)).flatten()
     }
 
-    /// Asks once. A client's search never involves the registry.
+    /// Asks once. A client's search involves the registry only if a holder reports a loss.
     fn ask_registry(&mut self, round: &mut Round, context: &mut Context) {
-        if self.kind != QueryKind::Locate && !std::mem::replace(&mut self.has_asked_registry, true) {
+        if (self.kind != QueryKind::Locate || has_loss_reply(round))
+            && !std::mem::replace(&mut self.has_asked_registry, true)
+        {
             // The registry's error names the missing servers, so it comes before the operation's own timeout.
             let deadline_us = self.started_us + TIMEOUT_US - STRAGGLER_TIMEOUT_US;
             round.ask_registry(context, RegistryRequest::GetRoom { room_id: self.room_id }, deadline_us);
         }
     }
 
-    /// Continues a round in which no holder has described the room.
+    /// Continues a round in which no holder has described the room with a leader or an end. Only the registry can deny it.
+    /// A stale replica also reaches a verdict on a room that has ended elsewhere, and a partial replay outlasts a recovery.
     fn consult_registry(&mut self, round: &mut Round, context: &mut Context) -> Option<Outcome> {
         self.ask_registry(round, context);
-        if self.registry_result != Some(Ok(Response::Room(RoomStatus::Lost))) || self.has_description {
+        if !self.is_lost(round) {
             return round.is_settled(context, READ_TIMEOUT_US).then(|| self.retry_later(round, context)).flatten();
         }
         // A holder may still answer with a partial replay, or with a room that has recovered.
-        if !round.is_settled(context, SILENCE_TIMEOUT_US) {
-            return None;
-        }
-        match self.kind {
-            QueryKind::PartialReplay { .. } if self.are_holders_running && round.is_complete() => {
-                self.respond(Err(ApiError::RoomNotFound))
+        round.is_settled(context, SILENCE_TIMEOUT_US).then(|| self.report_loss(round, context)).flatten()
+    }
+
+    /// The audit enters a verdict on a live room within seconds.
+    fn is_lost(&self, round: &Round) -> bool {
+        !self.has_recovered
+            && match self.registry_result {
+                Some(Ok(Response::Room(RoomStatus::Lost))) => true,
+                Some(Ok(Response::Room(RoomStatus::Live))) => has_verdict(round),
+                _ => false,
             }
-            QueryKind::PartialReplay { .. } => self.retry_later(round, context),
-            _ => self.respond(Err(ApiError::RoomLost { room_id: self.room_id })),
-        }
     }
 
     fn get_timeout_reason(&self, view: &View) -> UnavailableReason {
@@ -178,8 +183,21 @@ impl RoomQuery {
     }
 
     fn poll_descriptions(&mut self, round: &mut Round, context: &mut Context, is_exhaustive: bool) -> Option<Outcome> {
-        if is_room_lost(round, self.are_holders_running) {
-            return round.is_settled(context, SILENCE_TIMEOUT_US).then(|| self.report_loss(round, context)).flatten();
+        self.has_recovered |= round
+            .iter_replies()
+            .any(|(_, reply)| matches!(reply, Reply::Room { info, .. } if info.has_ended() || info.leader.is_some()));
+        if !self.has_recovered {
+            // The players of a lost room, and its partial replay, wait for no registry.
+            if self.kind == QueryKind::Locate && has_verdict(round) {
+                return round
+                    .is_settled(context, SILENCE_TIMEOUT_US)
+                    .then(|| self.report_loss(round, context))
+                    .flatten();
+            }
+            let has_description = round.iter_replies().any(|(_, reply)| matches!(reply, Reply::Room { .. }));
+            if has_verdict(round) || has_loss_reply(round) && !has_description || self.is_lost(round) {
+                return self.consult_registry(round, context);
+            }
         }
         // A holder with a hung disk serves a replay only once the others have had time to answer, and none can.
         let can_serve_replay = |(holder, reply): (&Member, &Reply)| {
@@ -346,7 +364,8 @@ impl RoomQuery {
                 Some((holder, PartialReplay { record_id, byte_count: Some(total_bytes), .. })),
             ) => self.read_chunk(round, context, holder, record_id, offset..total_bytes),
             (QueryKind::PartialReplay { .. }, None)
-                if iter_losses().any(|(.., abandoned_length)| abandoned_length > 0) =>
+                if iter_losses().any(|(.., abandoned_length)| abandoned_length > 0)
+                    || !has_replica_reply(round) && self.are_holders_running && round.is_complete() =>
             {
                 self.respond(Err(ApiError::RoomNotFound))
             }
@@ -398,19 +417,17 @@ impl RoomQuery {
     }
 }
 
-/// Returns whether the replies so far show a lost room. A result or a leader outweighs any verdict. A partial replay
-/// shows only that the room once was lost, so without a verdict every holder must answer, and none may know more.
-fn is_room_lost(round: &Round, are_holders_running: bool) -> bool {
-    let has_reply = |predicate: fn(&Reply) -> bool| round.iter_replies().any(|(_, reply)| predicate(reply));
-    if has_reply(|reply| matches!(reply, Reply::Lost { verdict: Some(_), .. })) {
-        return !has_reply(
-            |reply| matches!(reply, Reply::Room { info, .. } if info.has_ended() || info.leader.is_some()),
-        );
-    }
-    has_reply(|reply| matches!(reply, Reply::Lost { .. }))
-        && are_holders_running
-        && round.is_complete()
-        && !has_reply(|reply| matches!(reply, Reply::Room { .. }))
+fn has_loss_reply(round: &Round) -> bool {
+    round.iter_replies().any(|(_, reply)| matches!(reply, Reply::Lost { .. }))
+}
+
+fn has_verdict(round: &Round) -> bool {
+    round.iter_replies().any(|(_, reply)| matches!(reply, Reply::Lost { verdict: Some(_), .. }))
+}
+
+/// Returns whether a holder has a log, which may yet become a partial replay.
+fn has_replica_reply(round: &Round) -> bool {
+    round.iter_replies().any(|(_, reply)| matches!(reply, Reply::Room { .. } | Reply::Lost { .. }))
 }
 
 /// Returns whether that `generation` of `seat` was left, expired or kicked.
@@ -446,11 +463,13 @@ impl Operation for RoomQuery {
         match self.step {
             _ if is_absent => self.respond(Err(ApiError::RoomNotFound)),
             _ if context.now_us >= self.started_us + TIMEOUT_US => match self.get_timeout_reason(view) {
-                reason @ UnavailableReason::UnreachableServer => Some(Outcome::ResponseWithMissingRooms {
-                    request_id: self.request_id,
-                    response: ApiResponse::Error(reason.into()),
-                    missing_room_ids: vec![self.room_id],
-                }),
+                reason @ UnavailableReason::UnreachableServer if self.kind != QueryKind::Locate => {
+                    Some(Outcome::ResponseWithMissingRooms {
+                        request_id: self.request_id,
+                        response: ApiResponse::Error(reason.into()),
+                        missing_room_ids: vec![self.room_id],
+                    })
+                }
                 reason => self.respond(Err(reason.into())),
             },
             Step::Wait { until_us } => {
