@@ -28,6 +28,8 @@ pub enum Action {
     AbortReplacement(RoomId),
     /// Replace the local replica by a tombstone, because its room has gone on without it.
     DiscardReplica(RoomId),
+    /// Ask the other voters to read their history files back, before this draining node exits.
+    RequestScrubs(RoomId),
     /// Ask the directory for the room.
     LocateRoom(RoomId),
 }

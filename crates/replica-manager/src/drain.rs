@@ -228,7 +228,7 @@ impl Drain {
         }
         let (now_us, remainder) = (view.now_us, self.measure_remainder(view, cluster, redundancy));
         let transfer_progress_total =
-            cluster.get_metrics().archive_progress_total + view.history.get_counters().uploaded_byte_total;
+            cluster.get_metrics().archive_progress_total + view.history.get_handover_progress_total();
         let has_replicas = view.iter_live_rooms().next().is_some();
         let quiet_us = if has_replicas { MOVE_TIMEOUT_US } else { ANNOUNCEMENT_DURATION_US };
         cluster.set_moving_live_rooms(has_replicas && now_us < self.last_move_us + MOVE_TIMEOUT_US);

@@ -36,7 +36,8 @@ impl ReplicaManager {
         match message {
             RepairMessage::Suspicion(suspect_id) => self.redundancy.add_suspicion(now_us, sender.id, suspect_id),
             RepairMessage::DrainConfirmation { room_id } => {
-                self.redundancy.add_drain_confirmation(now_us, sender.id, room_id)
+                self.redundancy.add_drain_confirmation(now_us, sender.id, room_id);
+                return vec![Action::RequestScrubs(room_id)];
             }
             RepairMessage::DrainPostponement => self.redundancy.remove_drain_confirmations(sender.id),
             RepairMessage::PrefixFailure { room_id } => {

@@ -176,13 +176,14 @@ impl Redundancy {
     }
 
     /// Returns whether this draining node has no vote, or another leader has confirmed that the other two copies count,
-    /// and the players reach one of them.
+    /// both have read their history files back, and the players reach one of them.
     pub fn is_replica_handed_over(&self, view: NodeView, summary: RoomSummary) -> bool {
         let (room_id, replica) = (summary.room_id, summary.get_replica());
         let is_confirmed = |leader: &Member| self.drain_confirmations.contains_key(&(leader.id, room_id));
         !replica.is_voter(view.get_local().id)
             || !replica.is_changing_membership()
                 && replica.get_leader().is_some_and(is_confirmed)
+                && view.history.iter_unscrubbed_voters(room_id, replica, view.get_local().id).next().is_none()
                 && !self.has_dependent_player(view, summary, view.get_local().id)
     }
 

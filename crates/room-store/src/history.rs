@@ -8,6 +8,7 @@ mod message;
 mod removed_tail;
 mod repair;
 mod retired;
+mod scrub;
 mod upload;
 
 use std::io;
@@ -16,7 +17,7 @@ use std::sync::mpsc::{self, Receiver, Sender};
 
 use framelog_file_queue::{ChunkStream, Cost, Priority};
 use framelog_fs::{FileSystem, ignore_not_found};
-use framelog_protocol::{DecodeError, Member, NodeId, Reader, RoomId};
+use framelog_protocol::{DecodeError, Member, MemberId, NodeId, Reader, RoomId};
 use framelog_replication::{Log, PrefixStatus, Replica};
 
 use self::cache::Cache;
@@ -27,6 +28,7 @@ use self::message::HistoryMessage;
 use self::removed_tail::RemovedTail;
 use self::repair::PrefixRepair;
 use self::retired::RetiredFiles;
+use self::scrub::{ScrubReplies, Scrubber};
 use self::upload::Uploads;
 
 /// The size of the runs that are verified, sent to a peer or copied to a replay.
@@ -128,6 +130,8 @@ pub struct HistoryStore {
     repair: PrefixRepair,
     uploads: Uploads,
     retired: RetiredFiles,
+    scrubber: Scrubber,
+    scrub_replies: ScrubReplies,
     stream_errors: (Sender<StreamError>, Receiver<StreamError>),
 }
 
@@ -141,15 +145,18 @@ impl HistoryStore {
             repair: PrefixRepair::default(),
             uploads: Uploads::default(),
             retired: RetiredFiles::default(),
+            scrubber: Scrubber::default(),
+            scrub_replies: ScrubReplies::default(),
             stream_errors: mpsc::channel(),
         }
     }
 
-    /// Starts the flush or the repair that the room needs. Call it once a second, and when the room's status changes.
+    /// Starts the flush, repair or scrub that the room needs. Call it once a second, and when the room's status changes.
     pub fn inspect_room(&mut self, room_id: RoomId, host: &mut impl HistoryHost) {
         let environment = &mut Environment::new(&self.config, &mut self.counters, host);
         self.flusher.inspect_room(room_id, environment);
         self.repair.inspect_room(room_id, environment);
+        self.scrubber.inspect_room(room_id, environment);
     }
 
     /// May move the entries of an ended room to its files. Call it once a second while the room is archived and owes
@@ -163,6 +170,7 @@ impl HistoryStore {
         let environment = &mut Environment::new(&self.config, &mut self.counters, host);
         self.stream_errors.1.try_iter().for_each(|(id, kind)| environment.report_damage(id, &kind.into()));
         self.repair.remove_expired_offers(environment.now_us);
+        self.scrubber.remove_discarded_files(environment);
         self.flusher.retire_unused_files(&mut self.retired, environment);
     }
 
@@ -223,6 +231,32 @@ impl HistoryStore {
         self.retired.iter_rooms()
     }
 
+    /// Iterates over the other voters that may have history files, and have not read those back for this node's drain.
+    pub fn iter_unscrubbed_voters<'a>(
+        &'a self,
+        room_id: RoomId,
+        replica: &'a Replica,
+        local_id: MemberId,
+    ) -> impl Iterator<Item = &'a Member> {
+        let may_have_files = self.may_contain_checkpoint(replica.get_log());
+        replica.get_members().filter(move |voter| {
+            may_have_files && voter.id != local_id && !self.scrub_replies.is_confirmed(room_id, voter.id)
+        })
+    }
+
+    /// Asks each of [`Self::iter_unscrubbed_voters`] to read its files back. Repeat it until none is left.
+    pub fn request_scrubs(&self, room_id: RoomId, host: &mut impl HistoryHost) {
+        let Some(replica) = host.find_room(room_id).map(|room| room.get_replica()) else { return };
+        for voter in Vec::from_iter(self.iter_unscrubbed_voters(room_id, replica, host.get_local_id()).copied()) {
+            HistoryMessage::ScrubRequest.send(room_id, &voter, host);
+        }
+    }
+
+    /// Returns a number that grows while this node uploads prefixes, or other voters read theirs back for its drain.
+    pub fn get_handover_progress_total(&self) -> u64 {
+        self.counters.uploaded_byte_total + self.scrub_replies.progress_total
+    }
+
     pub fn get_counters(&self) -> HistoryCounters {
         self.counters
     }
@@ -254,6 +288,10 @@ impl HistoryStore {
             HistoryMessage::OfferReply { has_prefix } => {
                 self.retired.handle_reply(environment.now_us, room_id, sender.id.node_id, has_prefix);
             }
+            HistoryMessage::ScrubRequest => self.scrubber.handle_request(room_id, sender, environment),
+            HistoryMessage::ScrubReply { unread_count } => {
+                self.scrub_replies.handle_reply(room_id, sender.id, unread_count)
+            }
             HistoryMessage::Response { end, fragment } => {
                 self.repair.handle_response(room_id, sender, end, fragment, environment);
             }
@@ -270,6 +308,7 @@ impl HistoryStore {
         self.cache.advance(entry_requests, environment);
         self.repair.advance(environment);
         self.uploads.advance(environment);
+        self.scrubber.advance(environment);
     }
 
     #[inline]

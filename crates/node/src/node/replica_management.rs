@@ -4,6 +4,7 @@ use framelog_cluster::Cluster;
 use framelog_replica_manager::{Action, DrainError, NodeView, ReadinessError, ReplicaManager};
 
 use super::Node;
+use crate::history_host::HistoryHost;
 
 impl Node {
     /// Succeeds if the node can create rooms, and a deploy may go on to the next server.
@@ -94,6 +95,7 @@ impl Node {
                 tracing::debug!(room = %room_id, "discarding a replica of a room that has gone on without it");
                 self.abandon_replica(index, room_id);
             }
+            Action::RequestScrubs(room_id) => self.history.request_scrubs(room_id, &mut HistoryHost { context, rooms }),
             Action::LocateRoom(room_id) => self.cluster.locate_room(room_id),
         }
     }

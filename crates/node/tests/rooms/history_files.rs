@@ -106,3 +106,48 @@ fn clients_that_need_a_lost_prefix_time_out_while_the_match_goes_on() {
     }
     assert!(!world.players[1].session.is_closed());
 }
+
+/// Flips a bit early in the entries file of node `index`, and returns the file's earlier content.
+fn corrupt_entries(world: &World, index: usize) -> Vec<u8> {
+    let (file_system, path) = (&world.file_systems[index], find_entries_path(&world.file_systems[index]).unwrap());
+    let content = read_file(file_system, &path).unwrap();
+    file_system.flip_bit(&path, 8 * 20_000);
+    content
+}
+
+fn has_entries(world: &World, index: usize, expected: &[u8]) -> bool {
+    let file_system = &world.file_systems[index];
+    read_file(file_system, &find_entries_path(file_system).unwrap()).unwrap().starts_with(expected)
+}
+
+#[test]
+fn a_drain_completes_only_after_both_other_voters_have_intact_history_files() {
+    for drained_index in 0..3 {
+        let mut world = start_large_match();
+        world.run_for_ms(10_000);
+        let other_indices = [(drained_index + 1) % 3, (drained_index + 2) % 3];
+        let contents = other_indices.map(|index| corrupt_entries(&world, index));
+        let now_us = world.now_us;
+        world.get_node(drained_index).begin_drain(now_us);
+        while !world.get_node(drained_index).is_drained() {
+            assert!(world.now_us < now_us + 10_000_000, "node {drained_index} is not drained after 10 s");
+            world.run_for_ms(1);
+        }
+        for (index, expected) in other_indices.into_iter().zip(contents) {
+            assert!(has_entries(&world, index, &expected), "node {drained_index} has drained beside node {index}");
+        }
+    }
+}
+
+#[test]
+fn corrupt_history_files_that_no_client_reads_are_repaired_within_11_minutes() {
+    let mut world = start_large_match();
+    world.run_for_ms(6000);
+    world.players.iter_mut().for_each(|player| player.change_probability = 0.0);
+    let contents = [0, 1].map(|index| corrupt_entries(&world, index));
+    while !(0..2).all(|index| has_entries(&world, index, &contents[index])) {
+        assert!(world.now_us < 680_000_000, "the files are still corrupt");
+        (0..2500).for_each(|_| world.run_step(4000));
+    }
+    assert!(!world.players[0].session.is_closed());
+}

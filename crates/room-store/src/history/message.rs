@@ -10,6 +10,8 @@ const FRAGMENT: u8 = 1;
 const REFUSAL: u8 = 2;
 const OFFER: u8 = 3;
 const OFFER_REPLY: u8 = 4;
+const SCRUB_REQUEST: u8 = 5;
+const SCRUB_REPLY: u8 = 6;
 
 /// Asks for a run of blocks that ends at the length `end` with the chain hash `end_hash`.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -36,6 +38,12 @@ pub(super) enum HistoryMessage<'a> {
     OfferReply {
         has_prefix: bool,
     },
+    /// The sender is a voter that is about to exit, and asks the recipient to read its prefix back.
+    ScrubRequest,
+    /// The entries that the sender has yet to read back since the recipient's first request, or to repair.
+    ScrubReply {
+        unread_count: u32,
+    },
 }
 
 impl<'a> HistoryMessage<'a> {
@@ -59,6 +67,11 @@ impl<'a> HistoryMessage<'a> {
                 bytes.write_u8(OFFER_REPLY);
                 bytes.write_bool(*has_prefix);
             }
+            Self::ScrubRequest => bytes.write_u8(SCRUB_REQUEST),
+            Self::ScrubReply { unread_count } => {
+                bytes.write_u8(SCRUB_REPLY);
+                bytes.write_u32(*unread_count);
+            }
         }
         host.send_message(room_id, recipient, &bytes);
     }
@@ -75,6 +88,8 @@ impl<'a> HistoryMessage<'a> {
             REFUSAL => Self::Response { end: decode_run_end(reader)?, fragment: None },
             OFFER => Self::Offer,
             OFFER_REPLY => Self::OfferReply { has_prefix: reader.read_bool()? },
+            SCRUB_REQUEST => Self::ScrubRequest,
+            SCRUB_REPLY => Self::ScrubReply { unread_count: reader.read_u32()? },
             _ => return Err(DecodeError::Invalid("history message type")),
         })
     }
