@@ -22,6 +22,9 @@ const REPORT_LIFETIME_US: u64 = 5 * REPORT_INTERVAL_US;
 pub const PLAYER_SILENCE_TIMEOUT_US: u64 = 4_000_000;
 /// A silence of this length counts against a node's stability. A shorter one may be a false alarm.
 const MIN_OUTAGE_US: u64 = 500_000;
+/// How long only one server must have stayed before a draining voter counts. By then each confirmation that this voter got
+/// earlier has expired, or it has exited and is suspected.
+const ORDERED_EXIT_DELAY_US: u64 = 4 * REPORT_LIFETIME_US;
 
 /// Why a voter's copy does not count, the most severe last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -45,6 +48,8 @@ pub(crate) struct Redundancy {
     players_in_contact: FxHashMap<(MemberId, RoomId), (SeatSet, u64)>,
     /// When this node last sent its own reports.
     sent_us: u64,
+    /// Since when exactly one server is neither down nor draining.
+    single_server_since_us: Option<u64>,
 }
 
 impl Redundancy {
@@ -161,9 +166,16 @@ impl Redundancy {
     /// Returns whether a room that this node leads goes on if the voter `leaving_id` exits, and is moving no replica.
     fn is_dispensable(&self, view: NodeView, summary: RoomSummary, leaving_id: MemberId) -> bool {
         let replica = summary.get_replica();
+        let is_draining = |voter: &Member| {
+            view.detector.get_peer(voter.id).map_or(view.get_condition(), |peer| peer.condition).is_draining
+        };
+        // One server cannot take over a room, so two draining voters would wait for each other. The lower id exits first, and
+        // the other keeps serving until a second server runs. See journal/operations/two-of-three-drain.md.
+        let is_exit_ordered =
+            self.single_server_since_us.is_some_and(|since_us| view.now_us >= since_us + ORDERED_EXIT_DELAY_US)
+                && !replica.get_members().all(is_draining);
         let is_staying = |voter: &Member| {
-            let peer = view.detector.get_peer(voter.id);
-            !peer.map_or(view.get_condition(), |peer| peer.condition).is_draining
+            (!is_draining(voter) || is_exit_ordered && voter.id.node_id > leaving_id.node_id)
                 && self.find_defect_without(view, summary, voter.id, Some(leaving_id)).is_none()
         };
         !replica.is_changing_membership()
@@ -200,6 +212,8 @@ impl Redundancy {
             return Vec::new();
         }
         let previous_us = std::mem::replace(&mut self.sent_us, now_us);
+        self.single_server_since_us =
+            (cluster.count_staying_servers() == 1).then(|| self.single_server_since_us.unwrap_or(now_us));
         self.suspicions.retain(|_, time_us| now_us < time_us.end);
         self.drain_confirmations.retain(|_, expiry_us| now_us < *expiry_us);
         self.players_in_contact.retain(|_, (_, expiry_us)| now_us < *expiry_us);

@@ -285,3 +285,36 @@ fn a_node_that_has_lost_the_history_files_of_an_ended_room_restores_them_and_bec
     assert_eq!((count_history_files(&world), world.get_node(0).get_metrics().incomplete_history_count), (6, 0));
     assert!(world.get_node(0).check_readiness().is_ok());
 }
+
+#[test]
+fn two_of_three_servers_that_drain_together_exit_one_at_a_time_while_the_match_goes_on() {
+    for (staying_index, skew_ms) in (0..3).flat_map(|index| [0, 300, 950].map(|skew_ms| (index, skew_ms))) {
+        let mut world = World::start_match();
+        let mut draining_indices = vec![(staying_index + 1) % 3, (staying_index + 2) % 3];
+        begin_drain(&mut world, draining_indices[0]);
+        world.run_for_ms(skew_ms);
+        begin_drain(&mut world, draining_indices[1]);
+        let deadline_us = world.now_us + 30_000_000;
+        while !draining_indices.is_empty() {
+            assert!(world.now_us < deadline_us, "nodes {draining_indices:?} still drain; skew_ms = {skew_ms}");
+            world.run_for_ms(1);
+            let Some(position) = draining_indices.iter().position(|index| world.get_node(*index).is_drained()) else {
+                continue;
+            };
+            let index = draining_indices.remove(position);
+            world.is_running[index] = false;
+            for _ in 0..4000 {
+                world.run_for_ms(1);
+                assert!(
+                    draining_indices.iter().all(|index| !world.get_node(*index).is_drained()),
+                    "skew_ms = {skew_ms}"
+                );
+            }
+            world.measure_for_ms(1000);
+            assert!(world.players[0].stats.confirmed_frame_count > 50, "skew_ms = {skew_ms}");
+            world.wipe_node(index);
+            world.is_running[index] = true;
+        }
+        world.assert_histories_agree();
+    }
+}
