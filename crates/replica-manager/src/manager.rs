@@ -172,11 +172,13 @@ impl ReplicaManager {
         self.readiness.check(view, cluster)
     }
 
-    /// Returns whether this draining node ignores rooms that it does not hold. On three servers every new room names it,
-    /// and each replica that it took would prolong the drain. A node that was never ready may be needed for a recovery,
-    /// so it ignores only leaders.
+    /// Returns whether this draining node ignores the leader of a room that it does not hold. On three servers every new room
+    /// names it, and each replica that it took would prolong the drain. It still answers polls, and a leader that
+    /// suspects a peer: the room may need it for a majority.
     pub fn is_refusing_replica(&self, now_us: u64, envelope: &Envelope) -> bool {
-        self.drain.is_announced(now_us) && (self.readiness.is_confirmed() || Replica::is_from_leader(envelope))
+        self.drain.is_announced(now_us)
+            && Replica::is_from_leader(envelope)
+            && !self.redundancy.has_reported_suspicion(envelope.sender.id)
     }
 
     pub fn is_drained(&self, view: NodeView, cluster: &Cluster) -> bool {

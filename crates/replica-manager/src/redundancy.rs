@@ -69,6 +69,10 @@ impl Redundancy {
         self.suspicions.keys().filter(|(reporter, suspect)| [*reporter, *suspect].contains(&member_id)).count()
     }
 
+    pub fn has_reported_suspicion(&self, member_id: MemberId) -> bool {
+        self.suspicions.keys().any(|(reporter_id, _)| *reporter_id == member_id)
+    }
+
     pub fn add_suspicion(&mut self, now_us: u64, reporter_id: MemberId, suspect_id: MemberId) {
         self.suspicions.entry((reporter_id, suspect_id)).or_insert(now_us..now_us).end = now_us + REPORT_LIFETIME_US;
     }

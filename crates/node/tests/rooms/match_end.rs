@@ -318,3 +318,22 @@ fn two_of_three_servers_that_drain_together_exit_one_at_a_time_while_the_match_g
         world.assert_histories_agree();
     }
 }
+
+#[test]
+fn a_room_that_was_created_during_a_drain_goes_on_with_that_node_after_another_fails() {
+    for failed_index in [0, 1] {
+        let mut world = World::start_match();
+        world.run_for_ms(3000);
+        begin_drain(&mut world, 2);
+        world.run_for_ms(150);
+        let (players, metadata, seat_groups, idempotency_key, leader_preference) = Default::default();
+        let settings = SETTINGS.with_join_timeout_ms(600_000);
+        let request =
+            ApiRequest::CreateRoom { players, metadata, settings, seat_groups, idempotency_key, leader_preference };
+        let ApiResponse::Created(room) = world.call_api(request) else { panic!("the room was not created") };
+        world.is_running[failed_index] = false;
+        world.run_for_ms(3000);
+        let response = world.call_api(ApiRequest::EndRoom { room_id: room.room_id });
+        assert!(matches!(response, ApiResponse::Room(_)), "node {failed_index} has failed: {response:?}");
+    }
+}
