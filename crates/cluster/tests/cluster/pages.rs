@@ -10,6 +10,7 @@ use crate::handover::keep_one_uncommitted_replica;
 use crate::harness::{Network, build_create_request, get_node_index};
 
 mod extra_rooms;
+mod loss_evidence;
 mod lost_rooms;
 mod retention;
 
