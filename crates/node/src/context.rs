@@ -7,7 +7,7 @@ use framelog_file_queue::FileQueue;
 use framelog_peer::{FailureDetector, Health, Peer, PeerMessage, PeerTransport};
 use framelog_protocol::{
     BootId, BootstrapAddress, DatagramQueue, GatewayHeader, GatewayPorts, KeyRing, Member, MemberId, NodeId, Receipt,
-    RoomId, ServerId,
+    RoomId,
 };
 use framelog_replica_manager::{NodeView, RepairMessage};
 use framelog_replication::{MACHINE_PAUSE_TIMEOUT_US, Replica, ShortAppend};
@@ -43,7 +43,7 @@ pub(crate) struct Context {
     /// See [`framelog_replication::Host::has_discovered_cluster`].
     pub has_rejoined_cluster: bool,
     /// See [`framelog_replication::Host::is_forgotten`].
-    pub forgotten_server_ids: Vec<ServerId>,
+    pub departed_nodes: framelog_cluster::DepartedNodes,
     /// The wall clock at a `now_us` of 0.
     pub clock_origin_unix_ms: i64,
     pub key_ring: KeyRing,
@@ -96,7 +96,7 @@ impl Context {
         Self {
             now_us,
             has_rejoined_cluster: false,
-            forgotten_server_ids: Vec::new(),
+            departed_nodes: Default::default(),
             clock_origin_unix_ms: config.cluster.clock_origin_unix_ms,
             key_ring: config.key_ring.clone(),
             bootstrap_address: config.cluster.bootstrap_address.clone(),
@@ -266,7 +266,7 @@ impl framelog_replication::Host for RoomHost<'_> {
     }
 
     fn is_forgotten(&self, node_id: NodeId) -> bool {
-        self.context.forgotten_server_ids.contains(&node_id.server_id)
+        self.context.departed_nodes.contains_node(node_id)
     }
 
     fn get_logical_time(&self, member: &Member) -> u64 {

@@ -5,7 +5,7 @@ use framelog_protocol::{BootId, LeaderPreference, Member, NodeId, ServerId};
 
 use super::Cluster;
 use crate::view::{ViewEntry, is_same_server};
-use crate::{MoveRequest, NodeLoad, NodeReport, NodeState, PlacementHost};
+use crate::{DepartedNodes, MoveRequest, NodeLoad, NodeReport, NodeState, PlacementHost};
 
 impl Cluster {
     /// Chooses a member to take over the replica of `leaving`: a new run of the same node, or else a lightly loaded
@@ -113,10 +113,31 @@ impl Cluster {
             && entries.iter().all(|entry| entry.state == NodeState::Down)
     }
 
-    /// Returns the servers for which [`Self::is_server_forgotten`] holds. It visits the whole member table.
-    pub fn list_forgotten_servers(&self) -> Vec<ServerId> {
-        let forgotten = self.outbox.registry.iter_members().filter(|server| server.state == MemberState::Forgotten);
-        forgotten.map(|server| server.server_id).filter(|server_id| self.is_server_forgotten(*server_id)).collect()
+    /// It needs no leader of the registry, and visits the whole member table.
+    pub fn list_departed_nodes(&self) -> DepartedNodes {
+        let server_ids = self.outbox.registry.iter_members().map(|server| server.server_id);
+        let counts = server_ids.filter_map(|server_id| match self.has_server_departed(server_id) {
+            true => Some((server_id, 0)),
+            false => Some((server_id, self.find_running_thread_count(server_id)?)),
+        });
+        DepartedNodes { thread_counts: counts.collect() }
+    }
+
+    /// Beside fewer than three servers, a drained one is probably restarting with a log that can still save a room.
+    pub(crate) fn has_server_departed(&self, server_id: ServerId) -> bool {
+        let entries = self.state.membership.get_view().get_server_entries(server_id);
+        let has_drained = || {
+            self.outbox.registry.get_member(server_id).is_some_and(|server| server.state == MemberState::Left)
+                && entries.iter().all(|entry| entry.has_handed_over)
+                && self.count_staying_servers() >= 3
+        };
+        self.is_server_forgotten(server_id) || has_drained()
+    }
+
+    /// Returns `None` if no thread of the server runs. While gossip lists two of its boots, the greater count holds.
+    fn find_running_thread_count(&self, server_id: ServerId) -> Option<u16> {
+        let entries = self.state.membership.get_view().get_server_entries(server_id).iter();
+        entries.filter(|entry| entry.state != NodeState::Down).map(|entry| entry.thread_count).max()
     }
 
     /// Returns whether the servers of which some run is known outnumber the others that the disk named at the start.

@@ -57,11 +57,12 @@ impl Node {
         self.maintenance.next_step_us = now_us + STEP_INTERVAL_US;
         self.context.has_rejoined_cluster =
             self.context.has_rejoined_cluster || self.cluster.has_discovered_most_servers();
-        self.context.forgotten_server_ids.retain(|server_id| self.cluster.is_server_forgotten(*server_id));
+        self.context.departed_nodes.remove_returned_servers(&self.cluster);
         self.visit_rooms();
         // A former member that has restarted with an old disk may be about to recover its old configuration.
         let fingerprint = self.cluster.get_view_fingerprint();
         if std::mem::replace(&mut self.maintenance.view_fingerprint, fingerprint) != fingerprint {
+            self.context.departed_nodes = self.cluster.list_departed_nodes();
             for index in self.rooms.list_active_indices() {
                 if !self.rooms.scheduler.is_background(index) {
                     self.contact_restarted_nodes(index);
@@ -71,7 +72,7 @@ impl Node {
         }
         self.maintenance.step_index = (self.maintenance.step_index + 1) % STEPS_PER_CYCLE;
         if self.maintenance.step_index == 0 {
-            self.context.forgotten_server_ids = self.cluster.list_forgotten_servers();
+            self.context.departed_nodes = self.cluster.list_departed_nodes();
             self.postpone_tombstone_expiries();
             self.finish_cycle();
             self.history.collect_garbage(&mut HistoryHost { context: &mut self.context, rooms: &mut self.rooms });

@@ -1,0 +1,26 @@
+//! The nodes that cannot answer a room's recovery, and so count as answers without a log. See
+//! journal/recovery/members-that-never-answer.md.
+
+use framelog_protocol::{NodeId, ServerId};
+
+use crate::Cluster;
+
+/// The nodes of forgotten and drained servers, and the threads that running servers no longer have.
+#[derive(Debug, Default)]
+pub struct DepartedNodes {
+    /// Ordered by id. The threads of a listed server have departed from that index on.
+    pub(crate) thread_counts: Vec<(ServerId, u16)>,
+}
+
+impl DepartedNodes {
+    pub fn contains_node(&self, node_id: NodeId) -> bool {
+        let search = self.thread_counts.binary_search_by_key(&node_id.server_id, |(server_id, _)| *server_id);
+        search.is_ok_and(|index| node_id.thread_index >= self.thread_counts[index].1)
+    }
+
+    /// Removes the forgotten and drained servers whose ids run again.
+    pub fn remove_returned_servers(&mut self, cluster: &Cluster) {
+        self.thread_counts
+            .retain(|(server_id, thread_count)| *thread_count > 0 || cluster.has_server_departed(*server_id));
+    }
+}
