@@ -19,6 +19,9 @@ or the room has been reported as lost for the whole retention, and for at least 
 **A room that a member may have deleted** used to get no verdict, because it has most likely ended. The timer then removed its logs, and the audit reported it as lost, without a partial replay.
 Without the timer it would give 503 for good. Now such a log does not count as a holder in the audit. If the registry still lists the room and every server denies having more, the room is lost, and the log becomes its partial replay.
 
+**The timer had hidden another bug,** which an absence of six hours showed once it was gone. The replica of a closed room was discarded only if it had no connection, and a player's connection never expires.
+A server that woke from a pause thus kept such rooms for good. It now suffices that no player has been heard for 60 s.
+
 **Cost.** A lost match keeps its memory and its share of the capacity for the retention, by default an hour instead of 15 minutes.
 
 **Tests.** `no_log_is_discarded_while_half_of_the_servers_return_17_minutes_late` and `a_room_that_a_member_may_have_deleted_is_reported_as_lost_once_no_server_has_more` failed before, on virtual time.

@@ -12,6 +12,8 @@ const SEARCH_INTERVAL_US: u64 = 3_000_000;
 /// The searches that are started at a time, so that clients' searches do not wait behind those of many paused rooms.
 const MAX_SEARCH_COUNT: usize = 64;
 const BATCH_INTERVAL_US: u64 = 500_000;
+/// The replica of a room that the registry has closed stays until it has heard no player for this long.
+const CLOSED_ROOM_SILENCE_US: u64 = 60_000_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct LeaderlessRooms {
@@ -33,8 +35,11 @@ impl LeaderlessRooms {
             }
         }
         while let Some(room_id) = cluster.poll_closed_room() {
-            let is_leftover =
-                |room: &Room| is_stuck_without_leader(view.now_us, room) && room.get_connection_count() == 0;
+            // A player's connection stays however long it is idle.
+            let since_us = view.now_us.saturating_sub(CLOSED_ROOM_SILENCE_US);
+            let is_leftover = |room: &Room| {
+                is_stuck_without_leader(view.now_us, room) && room.get_seats_in_contact(since_us).is_empty()
+            };
             if view.rooms.find_summary(room_id).is_some_and(|summary| is_leftover(summary.room)) {
                 actions.push(Action::DiscardReplica(room_id));
             }
