@@ -13,7 +13,7 @@ This list was made to find the rest. The standard is that of a commit: what one 
 | A whole log | Removal by a configuration | Three other voters have the tail. The rest goes to the retired files | [Fixed](removed-tails.md) for a power loss and a failed write |
 | A whole log | An ended room expires | Only the local record did. Now another node has acknowledged one too | [Fixed](../results/api-low-disk-drops-unarchived-log.md) |
 | A whole log | A peer's ended tombstone | Nothing did. Now the local record is stored | Fixed there |
-| A whole log | 15 minutes without a leader | Nothing did. Now all members have answered for that long | [Fixed](storage-given-up-replica-vetoes-intact-logs.md) |
+| A whole log | 15 minutes without a leader | Nothing did. Now all members have answered for that long | [Fixed](storage-given-up-replica-vetoes-intact-logs.md) in part, and [removed](timers-deleted-intact-logs.md) later |
 | A whole log | `is_log_obsolete` | The boots of all other members still run, and have nothing of the room | [Argued there](../results/deleted-room-returns-with-a-crashed-server.md) |
 | An ended room's log | A removed thread's snapshot | Nothing did. Now its record is stored first | [Fixed](../results/archive-fewer-threads-drop-unarchived-rooms.md) |
 | Retired history files | `RetiredFiles::advance` | Three voters have the prefix, or this voter has, or the room has an ended tombstone, which now implies two records | Sound |

@@ -543,7 +543,9 @@ impl Model for ReplicationModel {
         }
         let mut state =
             State { world, budget: self.budget, side_mask: 0, paused_node: None, destroyed_mask: 0, timeout_count: 0 };
-        if self.budget.prologue == Prologue::None {
+        if self.budget.prologue == Prologue::EmptyVoter {
+            state.side_mask = self.budget.initial_side_mask;
+        } else if self.budget.prologue == Prologue::None {
             state.run_without_faults();
         }
         for old in (0..3).filter(|_| self.budget.unrepaired_count > 0) {
@@ -706,6 +708,8 @@ define_checks! {
     deep_expiries_after_a_move: 4, { has_old_watermarks: true, replacement_count: 1, expiry_count: 2, partition_count: 1, initial_side_mask: 0b0010 };
     #[ignore = "minutes"]
     deep_late_undated_voter: 3, { prologue: Prologue::UndatedEmptyVoter, other_expiry_count: 1, restart_count: 2, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b100 };
+    #[ignore = "minutes"]
+    deep_expiry_beside_paused_checkpoint: 3, { prologue: Prologue::EmptyVoter, pause_count: 1, proposal_count: 1, expiry_count: 1, partition_count: 2, initial_flush_mask: 0b001, initial_side_mask: 0b100 };
     #[ignore = "minutes"]
     deep_election: 3, { proposal_count: 2, partition_count: 3 };
     #[ignore = "minutes"]

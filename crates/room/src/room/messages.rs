@@ -29,7 +29,6 @@ impl Room {
             return;
         }
         if !self.replica.has_client_contact() {
-            // A recovery may be waiting for it.
             self.replica.note_client_contact();
             self.due_stages.insert(StageSet::ALL_WORK);
         }
