@@ -14,6 +14,8 @@ const RACE_SILENCE_MS = 150;
 const RACE_DURATION_MS = 1000;
 /** WebTransport has lost a race once only the WebSocket has been answered for this long after its end. */
 const MAX_LAG_MS = 300;
+/** It also takes this many answers in that time. A server answers only the first copy, and a follower only a keepalive every 3 s. */
+const MIN_LAG_ANSWER_COUNT = 12;
 /** A gateway closes a WebSocket after 30 s without an answer. After this long it carries copies until it gets one. */
 const KEEPALIVE_INTERVAL_MS = 9000;
 
@@ -41,6 +43,7 @@ export class GatewayConnection {
   /** Present while each datagram is sent on both protocols. The answers after this time decide between them. */
   #raceEndTimeMs: number | undefined;
   #lagStartTimeMs: number | undefined;
+  #lagAnswerCount = 0;
   #socketStartTimeMs = 0;
   readonly #receiveTimesMs = { WebSocket: -Infinity, WebTransport: -Infinity };
   readonly #silenceTimer = new SilenceTimer();
@@ -125,6 +128,7 @@ export class GatewayConnection {
         this.#attempt = "none";
         this.#backoff.recordFailure();
       }
+      this.#lagAnswerCount += this.#lagStartTimeMs === undefined ? 0 : 1;
       this.#handleDatagram("WebSocket", new Uint8Array(data));
     };
     socket.onclose = () => {
@@ -153,7 +157,10 @@ export class GatewayConnection {
         this.#raceEndTimeMs = undefined;
       } else if (socketTimeMs >= this.#raceEndTimeMs) {
         this.#lagStartTimeMs ??= socketTimeMs;
-        if (socketTimeMs >= this.#lagStartTimeMs + MAX_LAG_MS) {
+        if (
+          socketTimeMs >= this.#lagStartTimeMs + MAX_LAG_MS &&
+          this.#lagAnswerCount >= MIN_LAG_ANSWER_COUNT
+        ) {
           this.#endAttempt();
         }
       }
@@ -163,6 +170,7 @@ export class GatewayConnection {
   #extendRace(): void {
     this.#raceEndTimeMs = performance.now() + this.#raceDurationMs;
     this.#lagStartTimeMs = undefined;
+    this.#lagAnswerCount = 0;
   }
 
   /** A proxy may close the idle WebSocket. */

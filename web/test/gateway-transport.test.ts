@@ -399,6 +399,24 @@ for (const maxSessionDatagramCount of [0, 10, 100]) {
   });
 }
 
+await test("a route with only keepalives keeps WebTransport until many answers in a row have come on the WebSocket", async (context) => {
+  const page = Object.assign(new FakePage(context), {
+    hasWebTransport: true,
+    maxSessionDatagramCount: 0,
+  });
+  const sendKeepalives = async (count: number): Promise<void> => {
+    for (let index = 0; index < count; index++) {
+      await page.runSteps(STEP_MS, [SUCCESSOR]);
+      await page.runSteps(3000, []);
+    }
+  };
+  await page.runSteps(500, [SUCCESSOR]);
+  await sendKeepalives(8);
+  assert.equal(page.transport.getProtocol(SUCCESSOR), "WebTransport");
+  await sendKeepalives(8);
+  assert.equal(page.transport.getProtocol(SUCCESSOR), "WebSocket");
+});
+
 await test("the WebSocket beside WebTransport carries a few datagrams, so that the gateway keeps it", async (context) => {
   const page = await connectPage(context, { hasWebTransport: true });
   await page.runSteps(25_000, [LEADER]);
