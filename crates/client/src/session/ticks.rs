@@ -1,6 +1,6 @@
 //! The game's side of a session: which frames get a local input, and how far the game simulates.
 
-use framelog_protocol::{FINAL_CHECKSUM_TIMEOUT_US, Feature, History, RECONNECT_WINDOW_MS, SlotKind};
+use framelog_protocol::{FINAL_CHECKSUM_TIMEOUT_US, Feature, History, MAX_PAUSED_MS, RECONNECT_WINDOW_MS, SlotKind};
 
 use super::{Lifecycle, Session};
 use crate::config::MAX_INPUT_DELAY_FRAMES;
@@ -77,8 +77,9 @@ impl Session {
         };
         let report = self.rollback.step(&mut self.log.queue, &self.local_inputs, &mut self.presses, limits);
         self.clock.handle_missed_runs(self.rollback.take_missed_run_count());
+        // No tick runs in the backend's pause.
         if self.settings.features.contains(Feature::Snapshots)
-            && tick_count > 0
+            && (tick_count > 0 || self.log.is_paused())
             && !has_backlog
             && report.frame >= target_frame.min(received_count)
         {
@@ -126,7 +127,7 @@ impl Session {
         // The pause may have begun before this session, as it has for a relaunched app.
         let reported_us = u64::from(self.connections.get_reported_unavailable_s()) * 1_000_000;
         let paused_us = self.stalled_us.max(reported_us);
-        let timeout_ms = self.get_pause_timeout_ms();
+        let timeout_ms = self.get_pause_timeout_ms().saturating_add(self.get_remaining_backend_pause_ms());
         if paused_us >= (u64::from(timeout_ms) * 1000).max(self.get_max_idle_us()) {
             self.lifecycle = Lifecycle::Failed(self.connections.explain_timeout(timeout_ms));
         }
@@ -136,6 +137,12 @@ impl Session {
         // A player cannot tell its own outage from a pause, and must not give up a seat that the room still keeps.
         let extension_ms = self.settings.reconnect_window_ms.saturating_sub(RECONNECT_WINDOW_MS);
         self.config.pause_timeout_ms.saturating_add(extension_ms)
+    }
+
+    /// Returns for how long the backend's pause at the end of the received log can still last. No seat expires meanwhile.
+    fn get_remaining_backend_pause_ms(&self) -> u32 {
+        let supervision = self.log.get_history().and_then(History::get_supervision).filter(|_| self.log.is_paused());
+        supervision.map_or(0, |state| MAX_PAUSED_MS.saturating_sub(state.paused_ms))
     }
 
     /// Returns for how long a healthy room may send no entry.

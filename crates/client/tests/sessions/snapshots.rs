@@ -232,6 +232,20 @@ fn player_whose_prediction_window_is_below_its_round_trip_catches_up() {
 }
 
 #[test]
+fn player_who_relaunches_in_a_pause_catches_up_before_the_resumption() {
+    let mut world = create_match(2);
+    world.run_for_ms(2700);
+    world.call_api(ApiRequest::SetPaused { room_id: world.get_room().room_id, is_paused: true });
+    world.run_for_ms(500);
+    world.players[0].events.clear();
+    let index = relaunch_player(&mut world, 1);
+    world.run_for_ms(3000);
+    let expected = [SeatChange::CatchingUp, SeatChange::CaughtUp].map(|change| Event::SeatChanged { seat: 1, change });
+    assert_eq!(world.players[0].events, expected);
+    assert_eq!(world.players[index].get_confirmed_frame_count(), world.players[0].get_confirmed_frame_count());
+}
+
+#[test]
 fn checkpoint_before_the_first_confirmed_frame_of_a_snapshot_resumes_with_either_state() {
     for has_restored_state in [false, true] {
         let mut world = create_match(3);

@@ -115,6 +115,38 @@ fn pause_outlasts_the_reconnect_window_and_the_pause_timeout() {
 }
 
 #[test]
+fn outage_in_a_pause_outlasts_the_pause_timeout() {
+    let config = SessionConfig { pause_timeout_ms: 1000, ..SessionConfig::default() };
+    let mut world = World::with_players(SETTINGS, config);
+    world.run_for_ms(1500);
+    set_paused(&mut world, true);
+    world.run_for_ms(500);
+    world.players[1].set_link_up(false);
+    world.run_for_ms(10_000);
+    world.players[1].set_link_up(true);
+    world.run_for_ms(3000);
+    set_paused(&mut world, false);
+    world.run_for_ms(1500);
+    world.measure_for_ms(1000);
+    world.players.iter().for_each(|player| player.assert_plays_cleanly(60));
+}
+
+#[test]
+fn paused_session_without_servers_times_out_after_the_longest_pause() {
+    let config = SessionConfig { pause_timeout_ms: 1000, ..SessionConfig::default() };
+    let mut world = World::with_players(SETTINGS, config);
+    world.run_for_ms(1500);
+    set_paused(&mut world, true);
+    world.run_for_ms(500);
+    let session = &mut world.players[0].session;
+    let failure_s = (1..4000).find(|duration_s| {
+        session.advance(world.now_us + duration_s * 1_000_000);
+        matches!(session.get_state(), SessionState::Failed(SessionError::TimedOut { .. }))
+    });
+    assert!(matches!(failure_s, Some(3599..=3625)), "failure_s = {failure_s:?}");
+}
+
+#[test]
 fn pause_and_resumption_survive_the_leaders_death_at_any_moment() {
     for (delay_ms, is_paused) in
         FAILURE_DELAYS_MS.into_iter().flat_map(|delay_ms| [(delay_ms, true), (delay_ms, false)])
