@@ -76,6 +76,28 @@ fn checkpoint_at_any_length_keeps_the_report_and_the_players() {
 }
 
 #[test]
+fn first_claim_after_a_return_is_no_further_reconnect_whatever_the_checkpoint() {
+    let mut payloads = build_log(0);
+    let mut kinds = SlotKinds::default();
+    kinds.set(1, SlotKind::Late);
+    let frame = FrameDelta { kinds: Some(kinds), changed_seats: SeatSet(0), changed_inputs: &[] };
+    payloads.push(encode_entry(&Entry::Frame(frame)));
+    payloads.push(Vec::new());
+    Supervision::default().toggle_pause(2).encode(payloads.last_mut().unwrap());
+    for reconnect_count in [1, 2] {
+        let session_id = SessionId(1 + u64::from(reconnect_count));
+        payloads.push(encode_entry(&Entry::Claimed { seats: SeatSet(2), session_id }));
+        for length in 1..payloads.len() {
+            let first = HistoryCheckpoint::extend(None, &encode_stream(&payloads[..length])).unwrap();
+            let second = HistoryCheckpoint::extend(Some(&first), &encode_stream(&payloads[length..])).unwrap();
+            let history = HistoryCheckpoint::decode(&second).unwrap().history;
+            assert_eq!(history.build_report().unwrap().seats[1].reconnect_count, reconnect_count, "length = {length}");
+            assert!(history.is_paused());
+        }
+    }
+}
+
+#[test]
 fn snapshot_and_settings_are_those_of_a_client_that_skips_the_players() {
     let payloads = build_log(1);
     let mut snapshot = Vec::new();

@@ -1,10 +1,13 @@
 //! The state of the match after the entries that this replica knows to be committed.
 
+use std::ops::Range;
+
 use framelog_protocol::{Action, Annotation, DecodeError, Entry, History, HistoryCheckpoint, SlotKinds};
 use framelog_replication::{EntryRun, Log, Replica};
 
 use crate::ages::{Ages, Milestone};
 use crate::frame_index::{FrameIndex, LateFrames};
+use crate::sequencer::MIN_PAUSE_US;
 use crate::snapshot_index::SnapshotIndex;
 
 /// For this long a new or restored replica applies old entries rather than following the match.
@@ -52,6 +55,8 @@ pub(crate) struct CommittedLog {
     has_reported_stop: bool,
     ending: Option<Box<Ending>>,
     created_us: u64,
+    /// The latest interval between two commits of frames that was as long as a pause.
+    commit_gap_us: Option<Box<Range<u64>>>,
     /// Why an entry of the log does not decode. Only a faulty peer or disk can put one there.
     corruption: Option<Box<DecodeError>>,
     frame_index: Box<FrameIndex>,
@@ -82,6 +87,7 @@ impl CommittedLog {
             has_reported_stop: false,
             ending: None,
             created_us: now_us,
+            commit_gap_us: None,
             corruption: None,
             frame_index: Box::default(),
             ages: Box::default(),
@@ -136,6 +142,11 @@ impl CommittedLog {
     #[inline]
     pub fn get_frame_commit_us(&self) -> u64 {
         self.frame_commit_us
+    }
+
+    /// Returns the latest interval in which the room, or only this replica, committed no frame for as long as a pause.
+    pub fn get_commit_gap_us(&self) -> Option<Range<u64>> {
+        self.commit_gap_us.as_deref().cloned()
     }
 
     pub fn get_ended_us(&self) -> Option<u64> {
@@ -246,7 +257,11 @@ impl CommittedLog {
             changes.stop = Some(if is_replay { StopAge::Unknown } else { StopAge::Recent });
         }
         if history.get_frame_count() > old_frame_count || old_frame_count == 0 {
-            self.frame_commit_us = now_us;
+            let gap_us = std::mem::replace(&mut self.frame_commit_us, now_us)..now_us;
+            let excess_us = now_us.saturating_sub(gap_us.start + MIN_PAUSE_US as u64);
+            if excess_us > 0 && old_frame_count > 0 && excess_us > history.get_settings().get_round_us() {
+                self.commit_gap_us = Some(Box::new(gap_us));
+            }
         }
         Ok(())
     }

@@ -51,6 +51,8 @@ pub struct World {
     pub external_datagrams: Option<Vec<(SocketAddr, SocketAddr, Vec<u8>)>>,
     /// A node that is not running receives nothing and sends nothing.
     pub is_running: [bool; 3],
+    /// Like SIGSTOP: the node runs no step, and its sockets keep the datagrams that arrive.
+    pub is_suspended: [bool; 3],
     /// A node without it exchanges datagrams with clients only.
     pub has_peer_link: [bool; 3],
     /// Whether the datagrams from the node of the first index to that of the second are dropped.
@@ -124,6 +126,7 @@ impl World {
             players: Vec::new(),
             external_datagrams: None,
             is_running: [true; 3],
+            is_suspended: [false; 3],
             file_systems: Default::default(),
             is_file_worker_running: [true; 3],
             is_disk_stalled: [false; 3],
@@ -329,7 +332,7 @@ impl World {
     }
 
     fn run_node(&mut self, index: usize) {
-        if !self.is_running[index] {
+        if !self.is_running[index] || self.is_suspended[index] {
             return;
         }
         let conditions = StepConditions {

@@ -1,9 +1,12 @@
 //! What the API reports about a match's times, players and links.
 
-use framelog_client::{Feature, SeatSet, SessionConfig};
+use framelog_client::{Event, Feature, SeatSet, SessionConfig};
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
-use framelog_protocol::{EventKind, LeaderChangeReason, MatchReport, Replay, SeatChange, SeatReport, TimelineEvent};
-use framelog_testkit::{Restart, SETTINGS, World};
+use framelog_protocol::{
+    EventKind, LeaderChangeReason, MatchReport, Outcome, Replay, SeatChange, SeatReport, TimelineEvent, Verdict,
+    VerdictSource,
+};
+use framelog_testkit::{Execution, Restart, SETTINGS, World};
 
 const ROUND_TRIPS_MS: [u64; 4] = [20, 60, 100, 40];
 
@@ -137,6 +140,139 @@ fn timeline_has_a_drop_a_return_and_a_pause_that_blames_no_seat() {
         assert!(matches!(pause.kind, EventKind::Paused { duration_ms: 4000..5500 }), "{pause:?}");
         assert_event_time(&report, pause, outage_us, 100);
         assert!(matches!(takeover.kind, EventKind::LeaderChanged { reason: LeaderChangeReason::Recovery, .. }));
+    }
+}
+
+#[test]
+fn events_after_a_backends_pause_have_their_times() {
+    for has_failover in [false, true] {
+        let mut world = start_match();
+        let (room_id, leader) = (world.get_room().room_id, world.get_leader());
+        world.players[2].set_link_up(false);
+        world.run_for_ms(1000);
+        world.call_api(ApiRequest::SetPaused { room_id, is_paused: true });
+        world.run_for_ms(2000);
+        world.is_running[leader] = !has_failover;
+        world.players[2].set_link_up(true);
+        world.run_for_ms(6000);
+        let resumption_us = world.now_us;
+        world.call_api(ApiRequest::SetPaused { room_id, is_paused: false });
+        world.run_for_ms(1000);
+        let end_us = world.now_us;
+        let report = end_match(&mut world);
+        let reconnection = get_match_events(&report).last().unwrap();
+        assert_eq!(reconnection.kind, EventKind::Seat { seats: SeatSet(4), change: SeatChange::Reconnected });
+        assert_event_time(&report, reconnection, resumption_us + 200_000, 100);
+        assert_event_time(&report, report.timeline.last().unwrap(), end_us, 100);
+    }
+}
+
+#[test]
+fn return_in_the_first_frame_after_an_outage_has_its_time() {
+    let mut world = start_match();
+    world.players[2].set_link_up(false);
+    world.run_for_ms(1000);
+    world.is_running = [false; 3];
+    world.players[2].set_link_up(true);
+    world.run_for_ms(4000);
+    world.is_running = [true; 3];
+    world.run_for_ms(2000);
+    let end_us = world.now_us;
+    let report = end_match(&mut world);
+    assert_event_time(&report, report.timeline.last().unwrap(), end_us, 100);
+}
+
+#[test]
+fn verdict_after_the_last_frame_has_its_time() {
+    let mut world = World::with_players(SETTINGS.with_frame_limit(60), SessionConfig::default());
+    let room_id = world.get_room().room_id;
+    world.call_api(ApiRequest::AddReferee { room_id });
+    world.run_for_ms(8000);
+    let verdict = Verdict { outcome: Outcome { frame: 5, text: "0 wins".into() }, source: VerdictSource::Referee };
+    let verdict_us = world.now_us;
+    world.call_api(ApiRequest::RecordVerdict { room_id, verdict });
+    let report = end_match(&mut world);
+    let event = report.timeline.last().unwrap();
+    assert_eq!(event.kind, EventKind::VerdictRecorded);
+    assert_event_time(&report, event, verdict_us, 100);
+    assert!(report.ended_ms.is_some_and(|time_ms| time_ms < 2000), "{report:?}");
+}
+
+fn assert_one_reconnect(rtt_ms: u64, is_relaunch: bool, is_relayed: bool) {
+    let mut world = start_match();
+    let leader = world.get_leader();
+    world.players[1].set_link_up(false);
+    world.run_for_ms(3000);
+    let mut index = 1;
+    if is_relaunch {
+        world.players[1].execution = Execution::Suspended;
+        index = world.add_player(&world.get_token(1), SessionConfig::default());
+    }
+    let player = &mut world.players[index];
+    player.set_link_up(true);
+    player.set_rtt_ms(rtt_ms);
+    (player.uplink.is_blocked[leader], player.downlink.is_blocked[leader]) = (is_relayed, is_relayed);
+    world.run_for_ms(3000);
+    let report = end_match(&mut world);
+    let events = get_match_events(&report);
+    assert_eq!(report.seats[1].reconnect_count, 1, "reconnect_count with rtt_ms = {rtt_ms}: {events:?}");
+    let kinds = events.iter().map(|event| event.kind).filter(|kind| matches!(kind, EventKind::Seat { .. }));
+    let expected = [SeatChange::Disconnected, SeatChange::Reconnected];
+    assert_eq!(Vec::from_iter(kinds), expected.map(|change| EventKind::Seat { seats: SeatSet(2), change }));
+    let drop_event = Event::SeatChanged { seat: 1, change: framelog_client::SeatChange::Dropped };
+    assert_eq!(world.players[0].events.iter().filter(|event| **event == drop_event).count(), 1);
+}
+
+#[test]
+fn relaunch_after_an_absence_is_one_reconnect() {
+    for (rtt_ms, is_relayed) in [(0, false), (40, false), (120, false), (300, false), (40, true)] {
+        assert_one_reconnect(rtt_ms, true, is_relayed);
+    }
+}
+
+#[test]
+#[should_panic(expected = "reconnect_count")]
+fn known_issue_return_through_a_relay_is_two_reconnects() {
+    assert_one_reconnect(40, false, true);
+}
+
+#[test]
+fn stall_that_ends_with_a_leader_change_is_one_pause() {
+    for (stall_ms, is_handover) in [(700, false), (700, true), (4000, false), (4000, true)] {
+        let mut world = start_match();
+        let (leader, stall_us) = (world.get_leader(), world.now_us);
+        world.is_suspended = std::array::from_fn(|index| index != leader);
+        world.run_for_ms(stall_ms);
+        let now_us = world.now_us;
+        if is_handover {
+            world.get_node(leader).begin_drain(now_us);
+        }
+        (world.is_running[leader], world.is_suspended) = (is_handover, [false; 3]);
+        world.run_for_ms(2000);
+        let report = end_match(&mut world);
+        let events = get_match_events(&report);
+        assert!(events.iter().any(|event| matches!(event.kind, EventKind::LeaderChanged { .. })), "{events:?}");
+        let pauses = Vec::from_iter(events.iter().filter(|event| matches!(event.kind, EventKind::Paused { .. })));
+        let [pause @ TimelineEvent { kind: EventKind::Paused { duration_ms }, .. }] = pauses[..] else {
+            panic!("stall_ms = {stall_ms}, is_handover = {is_handover}: {events:?}")
+        };
+        assert_event_time(&report, pause, stall_us, 100);
+        assert!((stall_ms..stall_ms + 700).contains(&u64::from(*duration_ms)), "{events:?}");
+    }
+}
+
+#[test]
+fn stall_of_the_successor_alone_is_no_pause() {
+    for (stall_ms, offset) in [(350, 1), (350, 2), (2000, 1), (2000, 2)] {
+        let mut world = start_match();
+        let leader = world.get_leader();
+        world.is_suspended[(leader + offset) % 3] = true;
+        world.run_for_ms(stall_ms);
+        (world.is_running[leader], world.is_suspended) = (false, [false; 3]);
+        world.run_for_ms(2000);
+        let report = end_match(&mut world);
+        let events = get_match_events(&report);
+        assert!(matches!(events, [TimelineEvent { kind: EventKind::LeaderChanged { .. }, .. }]), "{events:?}");
     }
 }
 

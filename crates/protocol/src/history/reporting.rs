@@ -2,7 +2,10 @@
 
 use super::History;
 use crate::report::ReportBuilder;
-use crate::{DecodeError, MatchReport, Reader, Supervision, Writer};
+use crate::{Annotation, DecodeError, MatchReport, Reader, SeatSet, Supervision, Writer};
+
+/// Precedes the optional returning seats in a checkpoint. No supervision starts with it.
+const RETURNING_SEATS_TAG: u8 = !Annotation::SUPERVISION_HEADER[0];
 
 impl History {
     /// Like [`Self::from_first_entry`], for a history that keeps a report.
@@ -31,6 +34,11 @@ impl History {
     pub(crate) fn encode_report(&self, writer: &mut impl Writer) {
         let fields = (&self.cold.creation.players, &self.cold.creation.namespace, &self.cold.report);
         let mut bytes = postcard::to_stdvec(&fields).expect("a report is serializable");
+        let returning_seats = self.cold.report.as_ref().map_or(SeatSet::EMPTY, |builder| builder.get_returning_seats());
+        if !returning_seats.is_empty() {
+            bytes.write_u8(RETURNING_SEATS_TAG);
+            bytes.write_varint(returning_seats.0);
+        }
         self.get_supervision().inspect(|supervision| supervision.encode(&mut bytes));
         writer.write_prefixed(&bytes);
     }
@@ -38,9 +46,13 @@ impl History {
     /// Reads what [`Self::encode_report`] has written, and then a snapshot.
     pub(crate) fn decode_with_report(reader: &mut Reader) -> Result<Self, DecodeError> {
         let invalid = DecodeError::Invalid("checkpoint: its report");
-        let (fields, suffix) = postcard::take_from_bytes(reader.read_prefixed()?).map_err(|_| invalid)?;
+        let (fields, mut suffix) = postcard::take_from_bytes(reader.read_prefixed()?).map_err(|_| invalid)?;
         let mut history = Self::decode(reader)?;
         (history.cold.creation.players, history.cold.creation.namespace, history.cold.report) = fields;
+        if let Some(mut seats_reader) = suffix.strip_prefix(&[RETURNING_SEATS_TAG]).map(Reader::new) {
+            history.cold.report.as_mut().ok_or(invalid)?.set_returning_seats(SeatSet(seats_reader.read_varint()?));
+            suffix = seats_reader.get_remaining();
+        }
         if !suffix.is_empty() {
             history.set_supervision(Supervision::decode(suffix).ok_or(invalid)?);
         }

@@ -26,6 +26,9 @@ pub(crate) struct ReportBuilder {
     held_seats: SeatSet,
     disconnected_seats: SeatSet,
     next_player_ids: Vec<Box<str>>,
+    /// The seats with neither an input nor a claim since their latest disconnect. A checkpoint has them in its suffix.
+    #[serde(skip)]
+    returning_seats: SeatSet,
 }
 
 impl ReportBuilder {
@@ -37,6 +40,14 @@ impl ReportBuilder {
 
     pub fn get_seat_count(&self) -> usize {
         self.report.seats.len()
+    }
+
+    pub fn get_returning_seats(&self) -> SeatSet {
+        self.returning_seats
+    }
+
+    pub fn set_returning_seats(&mut self, seats: SeatSet) {
+        self.returning_seats = seats;
     }
 
     pub fn get_created_unix_ms(&self) -> Option<u64> {
@@ -63,6 +74,9 @@ impl ReportBuilder {
         self.count_frames(frame_count);
         self.kinds = kinds;
         for &seats in &creation.seat_groups {
+            if seats.iter().any(|seat| kinds.get(seat) == SlotKind::Input) {
+                self.returning_seats.0 &= !seats.0;
+            }
             let is_absent = seats.iter().all(|seat| kinds.get(seat) == SlotKind::Absent);
             if seats.is_subset(self.held_seats) && is_absent != seats.is_subset(self.disconnected_seats) {
                 self.disconnected_seats.0 ^= seats.0;
@@ -85,10 +99,14 @@ impl ReportBuilder {
                 return;
             }
             Entry::Claimed { seats, .. } if !seats.is_subset(self.held_seats) => (seats, SeatChange::Joined),
-            // A frame shows the return of a disconnected player.
-            Entry::Claimed { seats, .. } if !seats.is_subset(self.disconnected_seats) => {
-                (seats, SeatChange::Reconnected)
+            // A frame shows the return of a disconnected player. The new session's hello can cause it before the claim.
+            Entry::Claimed { seats, .. }
+                if seats.is_subset(SeatSet(self.disconnected_seats.0 | self.returning_seats.0)) =>
+            {
+                self.returning_seats.0 &= !seats.0;
+                return;
             }
+            Entry::Claimed { seats, .. } => (seats, SeatChange::Reconnected),
             Entry::Left { seats } => (seats, SeatChange::Left),
             Entry::Expired { seats } => (seats, SeatChange::Expired),
             Entry::Kicked { seats } => (seats, SeatChange::Kicked),
@@ -119,11 +137,12 @@ impl ReportBuilder {
     fn apply_seat_change(&mut self, creation: &Creation, frame_count: u32, seats: SeatSet, change: SeatChange) {
         match change {
             SeatChange::Joined => self.held_seats.0 |= seats.0,
-            SeatChange::Disconnected => {}
+            SeatChange::Disconnected => self.returning_seats.0 |= seats.0,
             SeatChange::Reconnected => seats.iter().for_each(|seat| self.report.seats[seat].reconnect_count += 1),
             SeatChange::Left | SeatChange::Expired | SeatChange::Kicked => {
                 self.held_seats.0 &= !seats.0;
                 self.disconnected_seats.0 &= !seats.0;
+                self.returning_seats.0 &= !seats.0;
             }
             SeatChange::Backfilled => {
                 let mut player_ids = std::mem::take(&mut self.next_player_ids).into_iter();

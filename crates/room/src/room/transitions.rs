@@ -176,6 +176,7 @@ impl Room {
         sequencer.inherit_agreed_frame_count(self.cold.agreed_frames.get_frame_count(&self.replica));
         sequencer.inherit_checksums(&mut self.replica);
         sequencer.report_writer.set_takeover_reason(self.leadership.get_takeover_reason());
+        sequencer.report_writer.inherit_commit_gap(self.committed.get_commit_gap_us());
         Role::Leader(Leader::new(now_us, sequencer))
     }
 

@@ -9,6 +9,9 @@ use crate::presence::Presence;
 
 /// The time that a returning player gets to align its clock.
 const RETURN_SYNC_US: u64 = 1_000_000;
+/// A hello or another replica's report is dated only by the frame after it. It counts for this many frames less than a
+/// message, so that the first absent frame starts no reconnect window later than a message would.
+const INDIRECT_CONTACT_MARGIN_FRAMES: u32 = 2;
 
 /// Returns how long a client may be silent before it counts as absent and its stream stops. It is at least twice
 /// `max_wait_ms`, so that a longer spike costs only its first inputs.
@@ -37,6 +40,8 @@ struct Player {
     is_playing: bool,
     /// A message has arrived since the latest frame closed.
     has_new_message: bool,
+    /// The latest contact was no message of the holder to this replica, so `present_until_us` does not cover it.
+    has_indirect_contact: bool,
     /// The frames that have closed since the latest contact. Stalls prolong presence, but not this count.
     silent_frame_count: u16,
     wait_tolerance_2ms: u8,
@@ -53,6 +58,7 @@ impl Player {
             returning_until_us: 0,
             is_playing: false,
             has_new_message: false,
+            has_indirect_contact: false,
             silent_frame_count: 0,
             wait_tolerance_2ms: 0,
         }
@@ -165,10 +171,15 @@ impl Inputs {
         let (mut present_seats, mut silent_seats) = (SeatSet::EMPTY, SeatSet::EMPTY);
         for player in &mut self.players {
             let is_present = player.is_present(now_us);
-            let has_contact = std::mem::take(&mut player.has_new_message) || player.seats.is_subset(contacted_seats);
+            let has_message = std::mem::take(&mut player.has_new_message);
+            let has_contact = has_message || player.seats.is_subset(contacted_seats);
             player.silent_frame_count = if has_contact { 0 } else { player.silent_frame_count.saturating_add(1) };
-            let is_in_contact =
-                has_contact || (is_present && u32::from(player.silent_frame_count) <= presence_frame_count);
+            player.has_indirect_contact = !has_message && (has_contact || player.has_indirect_contact);
+            let silent_frame_count = u32::from(player.silent_frame_count);
+            let is_in_contact = has_contact
+                || (is_present && silent_frame_count <= presence_frame_count)
+                || (player.has_indirect_contact
+                    && silent_frame_count + INDIRECT_CONTACT_MARGIN_FRAMES < presence_frame_count);
             present_seats.0 |= if is_in_contact { player.seats.0 } else { 0 };
             if player.seats.is_subset(received) {
                 player.returning_until_us = 0;
@@ -189,6 +200,7 @@ impl Inputs {
             let present_frame_count = presence.count_present_frames(tail, player.seats);
             let silent_frame_count = get_presence_frame_count(tail.get_settings()).saturating_sub(present_frame_count);
             (player.has_new_message, player.silent_frame_count) = (false, silent_frame_count as u16);
+            player.has_indirect_contact = false;
             let has_input = player.seats.iter().all(|seat| tail.get_slot_kinds().get(seat) == SlotKind::Input);
             if tail.get_frame_count() > 0 && !has_input {
                 player.returning_until_us = now_us + RETURN_SYNC_US;

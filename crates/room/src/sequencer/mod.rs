@@ -29,6 +29,7 @@ use framelog_replication::Replica;
 use self::checksums::ChecksumComparer;
 use self::frames::FrameCloser;
 pub(crate) use self::inputs::{Inputs, get_presence_timeout_us};
+pub(crate) use self::report_writer::MIN_PAUSE_US;
 use self::report_writer::ReportWriter;
 pub(crate) use self::schedule::Schedule;
 pub use self::schedule::TICK_PHASE_COUNT;

@@ -1,17 +1,21 @@
 //! Logs what only a leader can measure for the match's report, and counts it in the node's histograms.
 
+use std::ops::Range;
+
 use framelog_protocol::{LeaderChangeReason, LinkSample, Phase, ReportAnnotation, SeatReport, SeatSet, SeatStatus};
 use framelog_replication::Replica;
 
-use super::SequencerContext;
 use super::tail::Tail;
 use super::wait_meter::WaitMeter;
+use super::{MAX_UNCOMMITTED_US, SequencerContext};
 use crate::Host;
 
 /// A leader that fails loses at most this much of its measurements.
 const SAMPLE_INTERVAL_US: u64 = 5_000_000;
 /// A pause is a gap between two confirmed frames that exceeds their interval by more. No wait for an input is that long.
-const MIN_PAUSE_US: i64 = 300_000;
+pub(crate) const MIN_PAUSE_US: i64 = 300_000;
+/// The report's time may be this far behind the leader's clock in a running match.
+const MAX_LOG_TIME_ERROR_US: i64 = 200_000;
 /// The value of `commit_us` before the first frame.
 const NO_COMMIT_US: i64 = i64::MAX - MIN_PAUSE_US;
 
@@ -28,6 +32,8 @@ pub(crate) struct ReportWriter {
 #[derive(Debug, Default)]
 struct ColdState {
     takeover: Option<Takeover>,
+    /// A gap in this replica's commits that ended just before its newest one, until the takeover is logged.
+    commit_gap_us: Option<Range<u64>>,
     /// Whether the connections' counters have been reset since the takeover.
     has_baseline: bool,
     /// What has not been logged yet, for each token.
@@ -64,6 +70,11 @@ impl ReportWriter {
 
     pub fn set_takeover_reason(&mut self, reason: Option<LeaderChangeReason>) {
         self.cold.takeover.iter_mut().for_each(|takeover| takeover.reason = reason);
+    }
+
+    /// Takes in [`crate::committed::CommittedLog::get_commit_gap_us`] at the takeover.
+    pub fn inherit_commit_gap(&mut self, gap_us: Option<Range<u64>>) {
+        self.cold.commit_gap_us = gap_us.filter(|gap_us| self.commit_us < gap_us.end as i64 + MIN_PAUSE_US);
     }
 
     /// Takes in what the connections have measured since the previous call.
@@ -131,9 +142,20 @@ impl ReportWriter {
             tail.annotate_report(context.replica, &ReportAnnotation::Created { unix_ms, leader_id }, host);
         }
         let Some(time_ms) = tail.read_report_time_ms(host) else { return };
+        let idle_ms = time_ms.saturating_sub(tail.get_report_time_ms());
+        let logged_us = context.now_us as i64 - i64::from(idle_ms) * 1000;
         if takeover.has_restarted && self.commit_us != NO_COMMIT_US {
-            let idle_ms = time_ms.saturating_sub(tail.get_report_time_ms());
-            self.commit_us = self.commit_us.min(context.now_us as i64 - i64::from(idle_ms) * 1000);
+            self.commit_us = self.commit_us.min(logged_us);
+        } else if let Some(gap_us) = self.cold.commit_gap_us.take()
+            && logged_us + tail.get_settings().get_round_us() as i64 + MAX_LOG_TIME_ERROR_US < gap_us.end as i64
+            && !tail.has_all_frames()
+            && !has_backend_pause(tail, tail.get_frame_count())
+        {
+            // The log has nothing from the gap's end, so the whole room has stalled, and the previous leader has not
+            // logged that. It had gone on closing frames for `MAX_UNCOMMITTED_US`.
+            let start_us = (gap_us.start as i64).max(logged_us - MAX_UNCOMMITTED_US as i64);
+            log_pause(context.now_us as i64 - start_us, context, tail, host);
+            self.commit_us = context.now_us as i64;
         }
         if let Some(reason) = takeover.reason {
             tail.annotate_report(

@@ -22,8 +22,11 @@ impl Tail {
     /// Appends `entry` to the log and the tail. Returns `false` if the log accepts no entry now.
     #[inline]
     pub fn propose(&mut self, replica: &mut Replica, entry: Entry, host: &mut impl Host) -> bool {
-        if !matches!(entry, Entry::Frame(_) | Entry::Action { .. } | Entry::BackendCommand { .. } | Entry::Desync(_)) {
-            self.log_event_time(replica, host);
+        match entry {
+            Entry::Frame(_) | Entry::Action { .. } | Entry::BackendCommand { .. } | Entry::Desync(_) => {}
+            // The timeline's end is the earlier `Entry::Stopped`.
+            Entry::Ended(_) if self.has_all_frames() => {}
+            _ => self.log_event_time(replica, 0, host),
         }
         let mut payload = ArrayVec::<u8, { MAX_FRAME_INPUT_BYTES + 16 }>::new();
         entry.encode(&mut payload);
@@ -36,6 +39,10 @@ impl Tail {
 
     /// Like [`Self::propose`].
     pub fn annotate(&mut self, replica: &mut Replica, annotation: Annotation, host: &mut impl Host) -> bool {
+        if let Annotation::FrameTiming(timing) = annotation {
+            // The report adds `shift_ms` to its time, which an event since the previous frame has already advanced.
+            self.log_event_time(replica, timing.shift_ms, host);
+        }
         let mut payload = Vec::new();
         annotation.encode(&mut payload);
         tracing::trace!(?annotation, frame_count = self.get_frame_count(), "proposing");
@@ -50,7 +57,7 @@ impl Tail {
         host: &mut impl Host,
     ) -> bool {
         if supervision.is_paused() != self.is_paused() || supervision.verdict.is_some() {
-            self.log_event_time(replica, host);
+            self.log_event_time(replica, 0, host);
         }
         let mut payload = Vec::new();
         supervision.encode(&mut payload);
@@ -72,10 +79,11 @@ impl Tail {
         Some(u32::try_from(time_ms).unwrap_or(u32::MAX))
     }
 
-    /// Logs the time before an entry of the timeline, unless the log already shows it.
+    /// Logs the time before an entry that the report dates, unless the log already shows it. The entry adds `shift_ms`.
     #[cold]
-    fn log_event_time(&mut self, replica: &mut Replica, host: &mut impl Host) {
-        if let Some(time_ms) = self.read_report_time_ms(host).filter(|_| !self.has_all_frames())
+    fn log_event_time(&mut self, replica: &mut Replica, shift_ms: i32, host: &mut impl Host) {
+        if let Some(time_ms) =
+            self.read_report_time_ms(host).map(|time_ms| time_ms.saturating_add_signed(shift_ms.saturating_neg()))
             && time_ms.abs_diff(self.get_report_time_ms()) > MAX_EVENT_TIME_ERROR_MS
         {
             self.annotate_report(replica, &ReportAnnotation::Time { time_ms, samples: Vec::new() }, host);

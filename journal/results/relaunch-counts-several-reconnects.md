@@ -1,0 +1,24 @@
+# One relaunch counted as several reconnects
+
+**Found by** a model tester: at a round trip of 120 ms, 20 of 20 relaunches had `reconnects` 3, and roommates got `Returned`, `Dropped`, `Returned`.
+
+**Causes.**
+
+1. A hello, or another replica's report, made exactly one frame `Late`. The seat was absent again until the claim, a round trip later.
+2. The report counted the claim as a further reconnect if such a frame preceded it.
+
+**Fix.** Such a contact keeps the seat `Late` for the presence timeout, less two frames because only the next frame dates it. No frame waits for that seat.
+The report remembers the seats with neither an input nor a claim since their disconnect, and takes their first claim as part of the return.
+A checkpoint has those seats in an optional suffix, so earlier checkpoints decode unchanged.
+
+| Rejected, on paper | Why |
+|---|---|
+| Record no `Late` frame for a hello | That frame is the replicated record of the contact, on which the reconnect window rests |
+| Date a reconnect by the first input | A game that catches up for a minute would be disconnected for that long |
+
+**Cost.** `framelog replay inspect` can count one reconnect less for a relaunch in an earlier release's replay than its stored result does.
+
+**What remains.** A session that returns and reaches only a follower asks for a relay after 350 ms and a round trip. The follower reports no contact while the log shows the seat as `Late`, so the seat is absent for a few frames between.
+`known_issue_return_through_a_relay_is_two_reconnects` shows it. Such reports would also be sent for every late player's hedges in an overload.
+
+**Tests.** `relaunch_after_an_absence_is_one_reconnect` failed before. `first_claim_after_a_return_is_no_further_reconnect_whatever_the_checkpoint` covers the checkpoint.
