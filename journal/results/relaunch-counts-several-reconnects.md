@@ -11,6 +11,8 @@
 The report remembers the seats with neither an input nor a claim since their disconnect, and takes their first claim as part of the return.
 A checkpoint has those seats in an optional suffix, so earlier checkpoints decode unchanged.
 
+That broke `a_match_goes_on_after_its_three_servers_have_become_unreachable_for_players`: forwarded hellos now kept the seats `Late`, which counted as playing, so no replica moved for 15 s. Only an input counts as playing now.
+
 | Rejected, on paper | Why |
 |---|---|
 | Record no `Late` frame for a hello | That frame is the replicated record of the contact, on which the reconnect window rests |

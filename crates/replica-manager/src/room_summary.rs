@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use framelog_protocol::{MemberId, MissReason, RoomId, SeatSet, Slot as SeatSlot};
+use framelog_protocol::{MemberId, RoomId, SeatSet, Slot as SeatSlot};
 use framelog_replication::Replica;
 use framelog_room::Room;
 
@@ -82,13 +82,13 @@ impl<'a> RoomSummary<'a> {
             || replica.get_commit_length() < self.length_samples.older.min(replica.get_log().get_length())
     }
 
-    /// Iterates over the seats of the tokens that are present in the newest frame, if the log grew in the last cycle.
+    /// Iterates over the seats of the tokens that have an input in the newest frame, if the log grew in the last cycle. A
+    /// late slot may stand for a forwarded hello of a player who reaches no replica.
     pub fn iter_playing_players(self) -> impl Iterator<Item = SeatSet> {
         let history = self.room.get_history().filter(|history| !history.has_ended() && self.length_samples.has_grown());
         history.filter(|history| history.get_frame_count() > 0).into_iter().flat_map(|history| {
-            let is_present =
-                |seat| matches!(history.get_slot(seat), SeatSlot::Input(_) | SeatSlot::Missed(MissReason::Late));
-            history.get_creation().seat_groups.iter().copied().filter(move |seats| seats.iter().any(is_present))
+            let has_input = |seat| matches!(history.get_slot(seat), SeatSlot::Input(_));
+            history.get_creation().seat_groups.iter().copied().filter(move |seats| seats.iter().any(has_input))
         })
     }
 }
