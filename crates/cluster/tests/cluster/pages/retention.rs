@@ -25,3 +25,21 @@ fn an_expiry_deletes_the_older_results_on_every_server_and_on_one_that_returns()
     let response = network.call_api(2, ApiRequest::InspectRoom { room_id: old_room_ids[0] });
     assert_eq!(response, ApiResponse::Error(ApiError::RoomNotFound));
 }
+
+#[test]
+#[should_panic(expected = "an expired result is served")]
+fn known_issue_a_result_that_expired_while_its_server_was_down_is_not_served_after_the_start() {
+    let mut network = Network::new(111);
+    network.config.replay_retention_s = 60;
+    let mut network = network.with_servers(3);
+    let room_ids = create_rooms(&mut network, 250, true);
+    network.run_for_ms(3000);
+    network.stop_node(2);
+    network.run_for_ms(70_000);
+    network.start_node(2);
+    for _ in 0..200 {
+        network.run_for_ms(10);
+        let response = network.call_api(0, ApiRequest::InspectRoom { room_id: room_ids[0] });
+        assert!(!matches!(response, ApiResponse::Room(_)), "an expired result is served");
+    }
+}
