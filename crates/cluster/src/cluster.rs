@@ -428,7 +428,8 @@ impl State {
             }
             ApiRequest::CreateSpectatorToken { room_id, delay_ms } => (room_id, QueryKind::SpectatorToken { delay_ms }),
         };
-        self.start_operation(context, RoomQuery::new(context.now_us, request_id, room_id, kind));
+        let query = RoomQuery::new(context.now_us, request_id, room_id, kind);
+        self.start_operation_in_namespace(context, query, registry_namespace);
         Ok(())
     }
 }

@@ -232,6 +232,8 @@ pub struct Key {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Binding {
     pub room_id: RoomId,
+    /// The room has [`RoomStatus::Lost`].
+    pub is_lost: bool,
     pub request_digest: u64,
     pub token_addresses: Vec<ServerAddress>,
 }

@@ -161,10 +161,11 @@ impl RoomCreation {
             (Ok(Response::Registered), RegistryStep::Registering { room_id, token_addresses }) => {
                 return Some(Ok(self.issue_tokens(context, *room_id, token_addresses)));
             }
-            (Ok(Response::Bound(Binding { room_id, request_digest, token_addresses })), _) => {
+            (Ok(Response::Bound(Binding { room_id, is_lost, request_digest, token_addresses })), _) => {
                 // A sweep can have adopted one of this request's own rooms.
                 abandon_rooms(round, context, Some(room_id));
                 return Some(match request_digest == compute_request_digest(&self.creation) {
+                    true if is_lost => Err(ApiError::RoomLost { room_id }),
                     true => Ok(self.issue_tokens(context, room_id, &token_addresses)),
                     false => Err(ApiError::IdempotencyConflict),
                 });

@@ -117,8 +117,11 @@ fn a_room_is_not_missing_while_a_holder_that_has_lost_it_is_listed() {
 
 #[track_caller]
 fn assert_key_is_bound(network: &mut Network, index: usize, room_id: RoomId) {
-    assert_eq!(network.create_room(index, Some("key 0")).map(|room| room.room_id), Ok(room_id));
-    assert_ne!(network.call_api(index, ApiRequest::InspectRoom { room_id }), NOT_FOUND);
+    let result = network.create_room(index, Some("key 0")).map(|room| room.room_id);
+    let response = network.call_api(index, ApiRequest::InspectRoom { room_id });
+    assert_ne!(response, NOT_FOUND);
+    let loss = ApiError::RoomLost { room_id };
+    assert!(result == Ok(room_id) || result == Err(loss.clone()) && response == ApiResponse::Error(loss), "{result:?}");
 }
 
 /// Leaves one uncommitted replica among six nodes, drains its node, and returns that node's index.

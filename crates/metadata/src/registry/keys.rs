@@ -32,9 +32,9 @@ impl KeyRow {
         Self { room_id, request_digest: key.request_digest, token_addresses, expires_at_s: NEVER_S, is_provisional }
     }
 
-    pub(super) fn to_binding(&self) -> Binding {
+    pub(super) fn to_binding(&self, is_lost: bool) -> Binding {
         let token_addresses = postcard::from_bytes(&self.token_addresses).expect("`KeyRow::new` has encoded them");
-        Binding { room_id: self.room_id, request_digest: self.request_digest, token_addresses }
+        Binding { room_id: self.room_id, is_lost, request_digest: self.request_digest, token_addresses }
     }
 }
 

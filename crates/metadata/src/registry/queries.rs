@@ -18,7 +18,7 @@ impl Registry {
         match self.find_key_row(key_hash) {
             Some(row) if self.uncommitted_rooms.contains_key(row.room_id) => Err(RequestError::KeyUncommitted),
             Some(_) if self.is_key_contested(key_hash.to_le_bytes()) => Err(RequestError::KeyContested),
-            row => Ok(row.map(|row| row.to_binding())),
+            row => Ok(row.map(|row| row.to_binding(self.get_room_status(row.room_id) == RoomStatus::Lost))),
         }
     }
 
@@ -37,7 +37,12 @@ impl Registry {
                 if self.get_room_status(room_id) == RoomStatus::Unregistered && is_foreign(room_id) {
                     self.check_sweep(SweepStage::Results)?;
                 }
-                Response::Room(get_status(room_id))
+                Response::Room(match get_status(room_id) {
+                    RoomStatus::Live | RoomStatus::Lost if !self.namespaces.is_visible(namespace, room_id) => {
+                        RoomStatus::Unregistered
+                    }
+                    status => status,
+                })
             }
             Request::GetRooms { ref room_ids } => {
                 let describe_room = |&room_id| match (get_status(room_id), self.feed.find_row(room_id)) {

@@ -1,6 +1,6 @@
 //! Rooms that two wiped disks have lost: what the API says of them, and drains beside them.
 
-use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse, Namespace};
 use framelog_protocol::RoomId;
 use framelog_testkit::{Restart, SETTINGS, World};
 
@@ -76,7 +76,7 @@ fn a_lost_room_keeps_its_key_and_stays_unlisted_through_a_rebuild_of_the_registr
         }
         let response = world.call_api(ApiRequest::RecoverRegistry { lost_server_ids: Vec::new(), discards_logs: true });
         assert!(matches!(response, ApiResponse::Forgotten { .. }), "{response:?}");
-        assert_eq!(create_keyed_room(&mut world), room_id, "has_last_log is {has_last_log}");
+        assert_eq!(world.call_api(build_keyed_request()), expected_response, "has_last_log is {has_last_log}");
         let request = ApiRequest::ListRooms { previous_room_id: None, phase: None, limit: 10 };
         let ApiResponse::Rooms(page) = world.call_api(request) else { panic!() };
         assert!(page.rooms.iter().all(|room| room.0 != room_id), "has_last_log is {has_last_log}: {page:?}");
@@ -134,6 +134,24 @@ fn a_room_with_tokens_and_no_player_is_reported_lost_from_any_one_disk_after_a_r
         assert!(matches!(response, ApiResponse::Forgotten { .. }), "{response:?}");
         world.run_for_ms(20_000);
         assert!(list_lost_rooms(&mut world).contains(&room_id), "node {intact_index}");
-        assert_eq!(create_keyed_room(&mut world), room_id, "node {intact_index}");
+        let expected_response = ApiResponse::Error(ApiError::RoomLost { room_id });
+        assert_eq!(world.call_api(build_keyed_request()), expected_response, "node {intact_index}");
+    }
+}
+
+#[test]
+fn a_lost_room_is_not_found_in_another_namespace() {
+    let wrap_request = |name: &str, request| {
+        let namespace = Namespace { name: name.into(), max_live_room_count: None };
+        ApiRequest::InNamespace { namespace, request: Box::new(request) }
+    };
+    let mut world = World::with_room(SETTINGS, Vec::new());
+    let ApiResponse::Created(room) = world.call_api(wrap_request("red", build_keyed_request())) else { panic!() };
+    let room_id = room.room_id;
+    world.run_for_ms(100);
+    wipe_two_logs(&mut world);
+    world.run_for_ms(10_000);
+    for (name, error) in [("red", ApiError::RoomLost { room_id }), ("blue", ApiError::RoomNotFound)] {
+        assert_eq!(world.call_api(wrap_request(name, ApiRequest::InspectRoom { room_id })), ApiResponse::Error(error));
     }
 }

@@ -26,7 +26,9 @@ impl KeyNamespace {
     /// Fails unless the room in `path` is accessible. A room's namespace never changes.
     pub async fn check_room(&self, state: &ApiState, path: RoomPath) -> Result<(), HttpError> {
         let room_id = parse_room_id(path)?;
-        let room = find_room_part(state, room_id, ApiRequest::InspectRoom { room_id }, RoomPart::Room).await?;
+        // No server describes a lost room, so the registry compares its namespace.
+        let request = self.clone().wrap_request(ApiRequest::InspectRoom { room_id });
+        let room = find_room_part(state, room_id, request, RoomPart::Room).await?;
         self.can_access(room["namespace"].as_str().unwrap_or_default())
             .then_some(())
             .ok_or(ApiError::RoomNotFound.into())

@@ -331,6 +331,11 @@ impl Backend {
                 Err(format!("a creation or denial on a healthy server fails: {error}"))
             }
             (Operation::Conflict(_), ApiResponse::Error(ApiError::IdempotencyConflict)) => Ok("api.key_conflicts"),
+            (Operation::Create { key_index: Some(index) }, ApiResponse::Error(ApiError::RoomLost { room_id }))
+                if self.page_reader.may_lose_rooms && self.keyed_rooms[*index].is_none_or(|id| id == room_id) =>
+            {
+                Ok("api.repeated_creations")
+            }
             (Operation::InspectUnknown(_), ApiResponse::Error(ApiError::RoomNotFound)) => Ok("api.denials"),
             (operation, ApiResponse::Error(ApiError::Unavailable { .. })) => {
                 if let Operation::End(room_id) = operation
