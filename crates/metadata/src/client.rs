@@ -37,7 +37,7 @@ pub(crate) struct Client {
     last_report: Option<Report>,
     reported_us: u64,
     next_report_us: u64,
-    /// Follows a hang of the disk, or a silence of a leader that others hear.
+    /// Follows a hang of the disk.
     impaired_until_us: u64,
     survey: (TableVersion, Waits),
     requested_survey: (TableVersion, u64),
@@ -47,7 +47,10 @@ pub(crate) struct Client {
     pub readiness_obstacle: Option<ReadinessObstacle>,
     pub is_full: bool,
     pub is_draining: bool,
-    pub is_vote_released: bool,
+    /// From the leader's latest reply.
+    is_vote_released: bool,
+    /// The leader has confirmed [`Request::Leave`].
+    has_left: bool,
 }
 
 impl Client {
@@ -61,18 +64,23 @@ impl Client {
         self.leader.filter(is_current).filter(|_| self.get_silence_us(context.now_us) < REPORT_INTERVAL_US)
     }
 
+    /// Only a leader can say that the other voters suffice. A server gets a vote only after it has been a learner.
+    pub fn is_vote_released(&self, context: &Context) -> bool {
+        self.has_left
+            || match self.find_leader(context) {
+                Some(_) => self.is_vote_released,
+                None => self.is_draining && !context.get_view().configuration.has_peer_on(context.config.server_id),
+            }
+    }
+
     /// A leader names itself when it begins to serve. It has dropped what was sent to it before.
     pub fn handle_hint(&mut self, context: &Context, sender_id: ServerId, leader: Leadership) {
-        let now_us = context.now_us;
         if Some(leader) > self.leader || Some(leader) == self.leader && leader.server_id == sender_id {
             if !(context.is_ready && context.is_cluster_large()) {
                 self.next_report_us = 0;
             }
             (self.leader, self.unanswered_since_us, self.search_count) = (Some(leader), None, 0);
             self.requests.requeue_requests();
-        } else if Some(leader) == self.leader && self.get_silence_us(now_us) >= SILENCE_TIMEOUT_US {
-            // Others hear the leader, so this server is of no use as a voter.
-            self.impaired_until_us = now_us + SILENCE_TIMEOUT_US;
         }
     }
 
@@ -84,9 +92,9 @@ impl Client {
     ) {
         self.record_answer(sender_id);
         for (request_id, result) in results {
-            if let Some(Request::FinishSweep { lineage_id, stage: SweepStage::Results }) =
-                self.requests.handle_result(context, request_id, result)
-            {
+            let request = self.requests.handle_result(context, request_id, result);
+            self.has_left |= matches!(request, Some(Request::Leave));
+            if let Some(Request::FinishSweep { lineage_id, stage: SweepStage::Results }) = request {
                 // A delayed report of an earlier disk can make the sweep due again.
                 self.requested_sweep.take_if(|requested_id| *requested_id == lineage_id);
                 if context.get_identity().get_lineage_id() == Some(lineage_id) {
@@ -143,7 +151,7 @@ impl Client {
         self.next_report_us = self.next_report_us.max(self.reported_us + REPORT_INTERVAL_US);
         context.is_ready |= reply.is_ready;
         self.readiness_obstacle = reply.readiness_obstacle.filter(|_| !context.is_ready);
-        self.is_vote_released |= reply.is_vote_released;
+        self.is_vote_released = reply.is_vote_released;
         if std::mem::replace(&mut self.expiry_token, reply.expiry_token) != reply.expiry_token {
             context.outputs.push(Output::ResultsExpired);
         }
@@ -221,7 +229,10 @@ impl Client {
             let report = self.build_report(context);
             (self.last_report, self.reported_us) = (Some(report.clone()), context.now_us);
             self.unanswered_since_us.get_or_insert(context.now_us);
-            context.send_message(leader_id, Message::Report(report));
+            // Reports would keep a server running in the member table, although it can neither vote nor answer a survey.
+            let is_leader_silent = self.get_silence_us(context.now_us) >= SILENCE_TIMEOUT_US;
+            context
+                .send_message(leader_id, if is_leader_silent { Message::FindLeader } else { Message::Report(report) });
         }
     }
 

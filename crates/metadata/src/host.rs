@@ -102,7 +102,8 @@ pub struct Status {
     pub is_ready: bool,
     /// From the leader's latest reply. `None` once the server is ready, and before it is registered.
     pub readiness_obstacle: Option<ReadinessObstacle>,
-    /// The server drains, and has no vote or one that no other server can take.
+    /// The server drains, and has no vote or one that no other server can take and no majority needs. The leader can
+    /// take this back until it has answered [`crate::Request::Leave`].
     pub is_vote_released: bool,
     /// The server takes part in nothing any more.
     pub is_disk_forgotten: bool,

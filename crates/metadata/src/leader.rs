@@ -71,6 +71,10 @@ impl Leader {
         requests: Vec<(RequestId, Request)>,
     ) {
         for (request_id, request) in requests {
+            // The sender may have a release that was taken back.
+            if matches!(request, Request::Leave) && !self.sessions.is_vote_released(sender.server_id) {
+                continue;
+            }
             let origin = requests::Origin {
                 server_id: sender.server_id,
                 boot_id: BootId(sender.boot_id),

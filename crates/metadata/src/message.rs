@@ -129,7 +129,7 @@ pub(crate) struct Report {
     pub member_version: TableVersion,
     pub is_ready: bool,
     pub is_draining: bool,
-    /// The disk hangs, or the leader's messages do not arrive.
+    /// The disk hangs.
     pub is_impaired: bool,
     pub is_full: bool,
     /// The leader has left a request unanswered twice.

@@ -178,7 +178,7 @@ impl Metadata {
             lineage_id: context.get_identity().get_lineage_id(),
             is_ready: context.is_ready,
             readiness_obstacle: roles.client.readiness_obstacle.clone(),
-            is_vote_released: roles.client.is_vote_released,
+            is_vote_released: roles.client.is_vote_released(context),
             is_disk_forgotten: context.is_own_disk_forgotten(),
             registry_size: roles.voter.replica.as_ref().map(|replica| replica.state.registry.get_size()),
             panic_count: self.panic_count,

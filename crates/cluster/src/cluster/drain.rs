@@ -1,7 +1,7 @@
 //! The part of the interface through which a node leaves the cluster.
 
 use framelog_metadata::MemberState;
-use framelog_protocol::Member;
+use framelog_protocol::{Member, ServerId};
 
 use super::Cluster;
 use crate::registry::DrainState;
@@ -50,32 +50,53 @@ impl Cluster {
     /// Returns whether all other servers are draining, have left or are lost, so that none can take anything over. A
     /// server that is silent has confirmed nothing, until the registry lists it as lost.
     pub fn is_whole_cluster_leaving(&self) -> bool {
+        let spread_us = self.outbox.registry.members_changed_us + TABLE_SPREAD_US;
+        self.count_staying_servers() == 0
+            && (self.state.now_us >= spread_us || !self.has_lost_server())
+            && !self.has_silent_server()
+    }
+
+    fn has_lost_server(&self) -> bool {
+        self.outbox.registry.iter_members().any(|row| row.state == MemberState::Lost)
+    }
+
+    /// Returns whether a server is down without having begun a drain, and is not listed as lost yet.
+    fn has_silent_server(&self) -> bool {
         let (view, registry) = (self.state.membership.get_view(), &self.outbox.registry);
         let may_stay = |state| matches!(state, MemberState::Running | MemberState::Down);
         let has_failed = |entry: &ViewEntry| {
             entry.has_failed
                 && registry.get_member(entry.member.id.node_id.server_id).is_none_or(|row| may_stay(row.state))
         };
-        let has_lost_server = || registry.iter_members().any(|row| row.state == MemberState::Lost);
-        view.alive_server_count == 0
-            && (self.state.now_us >= registry.members_changed_us + TABLE_SPREAD_US || !has_lost_server())
-            && !view.get_entries().iter().any(has_failed)
-            && registry
+        view.get_entries().iter().any(has_failed)
+            || registry
                 .iter_members()
-                .all(|row| !may_stay(row.state) || !view.get_server_entries(row.server_id).is_empty())
+                .any(|row| may_stay(row.state) && view.get_server_entries(row.server_id).is_empty())
     }
 
-    /// Returns whether the server may have a vote that another could take, or has yet to report its rooms to a sweep.
+    /// Returns whether the registry may need the server's vote, or its report to a sweep.
     pub fn is_needed_by_registry(&self) -> bool {
         let Some(status) = self.get_registry_status() else { return false };
-        let is_voter = |member: &Member| status.voter_ids.contains(&member.id.node_id.server_id);
-        let is_needed = match status.leader_id {
-            Some(_) => !status.is_vote_released || self.state.sweep.is_active(),
-            None => {
-                !status.is_vote_released && is_voter(&self.state.local) && !self.iter_staying_members().all(is_voter)
-            }
-        };
-        is_needed && !status.is_disk_forgotten && !self.has_duplicate_id() && !self.is_whole_cluster_leaving()
+        if status.is_disk_forgotten || self.has_duplicate_id() {
+            return false;
+        }
+        let is_voter = status.voter_ids.contains(&self.state.local.id.node_id.server_id);
+        if self.is_whole_cluster_leaving() {
+            // A lost server may be running behind a partition.
+            return is_voter && self.has_lost_server();
+        }
+        !status.is_vote_released
+            || status.leader_id.is_some() && self.state.sweep.is_active()
+            || is_voter && self.is_majority_pending(&status.voter_ids)
+    }
+
+    /// Returns whether the voters that stay are no majority, and other servers may yet make them one. Gossip can show a
+    /// new or a failed server before the registry's leader does.
+    fn is_majority_pending(&self, voter_ids: &[ServerId]) -> bool {
+        let is_staying = |id: &&ServerId| self.iter_staying_members().any(|member| member.id.node_id.server_id == **id);
+        let staying_voter_count = voter_ids.iter().filter(is_staying).count();
+        let is_last_voter_alone = staying_voter_count == 1 && self.count_staying_servers() == 1;
+        2 * staying_voter_count <= voter_ids.len() && (!is_last_voter_alone || self.has_silent_server())
     }
 
     /// Notes whether nothing needs this node any more. Once that holds for all threads, the server leaves the registry.

@@ -6,6 +6,7 @@ use framelog_marker::DiskProof;
 use framelog_metadata::{
     Batch, Config, LineageId, Metadata, Output, Request, RequestId, Status, StoredState, TICK_US, TableVersion,
 };
+use framelog_protocol::ServerId;
 use rustc_hash::FxHashMap;
 
 use super::survey::SurveyBarrier;
@@ -15,7 +16,8 @@ use super::{DrainState, RegistryCall, RegistryCommand, RegistryEvent};
 /// How often a status is sent in which only the counters have changed.
 const COUNTER_INTERVAL_US: u64 = 1_000_000;
 
-/// A server that cannot tell the registry of its exit for this long is later listed as lost, like one that has failed.
+/// A server without a vote that cannot tell the registry of its exit for this long is later listed as lost, like one that
+/// has failed. A voter tries again.
 const LEAVE_TIMEOUT_US: u64 = 2_000_000;
 
 /// What the host is to carry out after [`RegistryDriver::poll`].
@@ -30,6 +32,7 @@ pub struct RegistryOutput {
 /// The host calls [`Self::poll`] after any other calls, and at [`Self::get_deadline_us`]. Its clock is that of the nodes.
 pub struct RegistryDriver {
     metadata: Metadata,
+    server_id: ServerId,
     thread_count: u16,
     /// The thread index and the call id of each unanswered call.
     callers: FxHashMap<RequestId, (u16, u64)>,
@@ -52,6 +55,7 @@ impl RegistryDriver {
     /// `proof` is the disk marker's for [`StoredState::describe_log`]. The boot id in `config` is that of thread 0.
     pub fn new(now_us: u64, config: Config, thread_count: u16, stored: StoredState, proof: DiskProof) -> Self {
         Self {
+            server_id: config.server_id,
             metadata: Metadata::open(now_us, config, stored, proof),
             thread_count,
             callers: FxHashMap::default(),
@@ -104,7 +108,10 @@ impl RegistryDriver {
                 }
             }
             RegistryCommand::StartDrain => self.metadata.start_drain(),
-            RegistryCommand::SetDrainState(state) => self.handle_drain_state(now_us, thread_index, state),
+            RegistryCommand::SetDrainState(state) => {
+                self.drain_states[usize::from(thread_index)] = state;
+                self.advance_drain(now_us);
+            }
             RegistryCommand::FinishSweep { lineage_id, stage } => {
                 let sweep = self.sweep.as_mut().filter(|sweep| sweep.lineage_id == lineage_id);
                 if let Some(request) = sweep.and_then(|sweep| sweep.record_stage(thread_index, stage)) {
@@ -115,8 +122,7 @@ impl RegistryDriver {
     }
 
     /// All threads exit together, because thread 0 carries the group's datagrams for the others.
-    fn handle_drain_state(&mut self, now_us: u64, thread_index: u16, state: DrainState) {
-        self.drain_states[usize::from(thread_index)] = state;
+    fn advance_drain(&mut self, now_us: u64) {
         if self.leave_request_id.is_some() || self.drain_states.contains(&DrainState::Needed) {
             return;
         }
@@ -125,6 +131,11 @@ impl RegistryDriver {
         } else {
             self.leave_request_id = Some(self.metadata.submit_request(Request::Leave, Some(now_us + LEAVE_TIMEOUT_US)));
         }
+    }
+
+    fn has_vote(&self) -> bool {
+        let status = self.get_status();
+        status.voter_ids.contains(&self.server_id) && !status.is_disk_forgotten
     }
 
     /// For a harness that restarts one thread of a server. A real server restarts as a whole.
@@ -155,6 +166,12 @@ impl RegistryDriver {
                     output.events.push((0, RegistryEvent::Send { destination, datagram }))
                 }
                 Output::Write(batch) => output.batches.push(batch),
+                Output::Response { request_id, result: Err(_) }
+                    if Some(request_id) == self.leave_request_id && self.has_vote() =>
+                {
+                    self.leave_request_id = None;
+                    self.advance_drain(now_us);
+                }
                 Output::Response { request_id, result } if Some(request_id) == self.leave_request_id => {
                     if let Err(error) = result {
                         tracing::warn!(%error, "the registry may list this server as lost, and not as drained");

@@ -1,5 +1,7 @@
 //! Who is in the cluster, and why a node has left, through restarts, lost messages and old disks.
 
+mod votes;
+
 use framelog_cluster::{ApiRequest, ApiResponse, Cluster, Host};
 use framelog_protocol::RoomId;
 

@@ -91,6 +91,10 @@ impl Sessions {
         context.send_message(server_id, Message::ReportReply(reply));
     }
 
+    pub fn is_vote_released(&self, server_id: ServerId) -> bool {
+        self.sessions.get(&server_id).is_some_and(|session| session.is_vote_released)
+    }
+
     fn get_silence_us(&self, now_us: u64, server_id: ServerId) -> u64 {
         now_us - self.sessions.get(&server_id).map_or(self.started_us, |session| session.reported_us)
     }
@@ -151,7 +155,24 @@ impl Sessions {
         Some(candidates.into_values().collect())
     }
 
-    /// Returns the servers that have become ready, may exit or owe a survey. `is_settled` says that the voters are as planned.
+    /// Returns whether draining servers may exit with their votes: the healthy voters are a majority, or no failed server
+    /// can return to make them one.
+    fn can_release_voters(&self, now_us: u64, replica: &Replica) -> bool {
+        let (members, voters) = (&replica.state.registry.members, &replica.get_configuration().voters);
+        let find_report = |row: &MemberRow| self.find_session(now_us, row).map(|session| &session.report);
+        let is_healthy = |voter: &&Peer| {
+            let report = members.get_row(voter.server_id).and_then(find_report);
+            report.is_some_and(|report| report.peer == **voter && !report.is_draining && !report.is_impaired)
+        };
+        let has_failed = |row: &MemberRow| {
+            matches!(row.info.state, MemberState::Running | MemberState::Down)
+                && find_report(row).is_none_or(|report| report.is_impaired && !report.is_draining)
+        };
+        2 * voters.iter().filter(is_healthy).count() > voters.len() || !members.iter_rows().any(has_failed)
+    }
+
+    /// Returns the servers that have become ready, owe a survey, or have gained or lost the release of their votes.
+    /// `is_settled` says that the voters are as planned.
     pub fn update_verdicts(&mut self, context: &Context, replica: &Replica, is_settled: bool) -> BTreeSet<ServerId> {
         let (now_us, registry) = (context.now_us, &replica.state.registry);
         let verdicts = if self.has_starting_servers {
@@ -165,16 +186,20 @@ impl Sessions {
         self.obstacles =
             verdicts.into_iter().filter_map(|(server_id, obstacle)| Some((server_id, obstacle?))).collect();
         self.has_starting_servers = false;
+        let can_release_voters = is_settled && self.can_release_voters(now_us, replica);
         for (server_id, session) in &mut self.sessions {
             session.is_ready |= changed_server_ids.contains(server_id);
             let is_running = now_us < session.reported_us + SILENCE_TIMEOUT_US;
             self.has_starting_servers |= is_running && !session.is_ready && !session.report.is_draining;
-            if session.report.is_draining && !session.is_vote_released {
-                // A proposed change may be about to give the server a vote.
-                let has_no_vote =
-                    replica.can_change_configuration() && !replica.get_configuration().has_voter_on(*server_id);
-                session.is_vote_released = is_settled || has_no_vote;
-                changed_server_ids.extend(session.is_vote_released.then_some(*server_id));
+            if session.report.is_draining {
+                let has_left = (registry.members.get_row(*server_id))
+                    .is_some_and(|row| row.info.state == MemberState::Left && row.info.boot_id == session.boot_id);
+                // A proposed change may be about to give a learner a vote.
+                let has_no_vote = !replica.get_configuration().has_peer_on(*server_id);
+                let is_released = has_left || has_no_vote || can_release_voters;
+                if std::mem::replace(&mut session.is_vote_released, is_released) != is_released {
+                    changed_server_ids.insert(*server_id);
+                }
             }
         }
         // The others would learn of a starting server, or of a failure beside it, only with their next reports.

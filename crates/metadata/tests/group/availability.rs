@@ -127,6 +127,33 @@ fn a_voter_that_does_not_hear_the_leader_is_replaced() {
 }
 
 #[test]
+fn a_voter_that_receives_nothing_loses_its_vote_and_keeps_no_server_unready() {
+    let mut harness = Harness::start_cluster(4, 1);
+    let leader = harness.find_leader();
+    let follower = harness.list_voters().into_iter().find(|index| *index != leader).unwrap();
+    harness.cut_links.extend((0..5).map(|sender| (sender, follower)));
+    harness.run_for(12 * SECOND);
+    assert!(!harness.list_voters().contains(&follower));
+    let index = harness.add_server();
+    harness.start_servers([index]);
+    harness.wait_until_ready(4 * SECOND);
+    harness.cut_links.clear();
+    harness.wait_until(3 * SECOND, |harness| harness.get_member_state(leader, follower) == Some(MemberState::Running));
+}
+
+#[test]
+#[should_panic(expected = "two of three servers run, and create no room")]
+fn known_issue_a_third_server_that_returns_after_a_minute_restores_the_majority() {
+    let mut harness = Harness::start_cluster(3, 1);
+    harness.kill_servers([2]);
+    harness.run_for(70 * SECOND);
+    harness.kill_servers([1]);
+    harness.start_servers([2]);
+    harness.run_for(10 * SECOND);
+    harness.create_room(0, 0).expect("two of three servers run, and create no room");
+}
+
+#[test]
 fn distant_zones_and_slow_disks_still_elect_a_leader() {
     for (latency_us, sync_us, timeout_us) in [(125 * MS, MS, 4 * SECOND), (MS, 1500 * MS, 40 * SECOND)] {
         for seed in 0..10 {

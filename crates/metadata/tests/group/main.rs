@@ -3,6 +3,7 @@
 mod availability;
 mod backend;
 mod checker;
+mod drains;
 mod founding;
 mod harness;
 mod operations;

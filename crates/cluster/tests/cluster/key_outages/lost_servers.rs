@@ -4,7 +4,7 @@ use framelog_cluster::{ApiRequest, ApiResponse, RoomPhase};
 
 use super::Execution;
 use crate::harness::{Network, get_node_index};
-use crate::lifecycle::drain_nodes;
+use crate::lifecycle::{drain_nodes, exit_nodes, poll_drain};
 use crate::registry::{recover_as_suggested, recover_registry};
 
 /// Node 0 dies and is replaced under a new id, and then node 2 dies. Node 1 may restart before the replacement.
@@ -13,7 +13,14 @@ fn check_death_after_replacement(has_restart: bool) {
     network.run_for_ms(20_000);
     network.stop_node(0);
     network.run_for_ms(20_000);
-    has_restart.then(|| drain_nodes(&mut network, &[1]));
+    if has_restart {
+        network.call_node(1, |cluster, _, _| cluster.begin_drain());
+        for _ in 0..2 {
+            network.run_for_ms(500);
+            assert!(!poll_drain(&mut network, 1), "the drain is complete, although the registry needs the vote");
+        }
+        exit_nodes(&mut network, &[1]);
+    }
     network.run_for_ms(45_000);
     has_restart.then(|| network.start_node(1));
     network.run_for_ms(20_000);
