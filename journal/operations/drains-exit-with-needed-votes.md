@@ -25,5 +25,15 @@
 
 **Cost.** On three servers, a drain beside a dead one waits until that returns, is replaced or forgotten, or is lost after 60 s. A voter's drain waits while the registry has no leader, unless all servers drain.
 
-**Tests.** The four of `crates/cluster/tests/cluster/lifecycle/votes.rs` and the three of `crates/metadata/tests/group/drains.rs` failed before.
+**Open.** If exactly one server stays and no other has failed within 60 s, the other voters still exit with status 0, and the registry needs their disks. None of these was built:
+
+| Option | Price |
+|---|---|
+| Block the drain | Stopping a cluster one server at a time would never end. |
+| Exit with status 2 | True, and the likeliest fix. The two drains need an order, so that the first still gets 0, and scripts that expect 0 from the second would break. |
+| Shrink to one voter | One disk would hold the registry whenever two of three servers drain. The model of epochs does not cover it. |
+
+`known_issue_servers_that_are_added_after_a_scale_in_to_one_server_get_the_votes` shows it.
+
+**Tests.** The other four of `crates/cluster/tests/cluster/lifecycle/votes.rs` and the three of `crates/metadata/tests/group/drains.rs` failed before.
 `keys_resume_after_a_death_that_follows_a_restart_and_a_replacement` required a drain beside a dead voter of three to complete. It now requires the opposite, and stops the server at the same time as before.

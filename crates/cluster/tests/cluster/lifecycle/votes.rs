@@ -87,3 +87,14 @@ fn voters_that_drain_beside_dead_voters_wait_for_their_reboot() {
         assert!(is_api_complete(&mut network, 0), "{server_count} servers");
     }
 }
+
+#[test]
+#[should_panic(expected = "two drains have completed, and the registry needs their votes")]
+fn known_issue_servers_that_are_added_after_a_scale_in_to_one_server_get_the_votes() {
+    let mut network = Network::new(5).with_servers(3);
+    begin_drains(&mut network, &[1, 2]);
+    run_drains(&mut network, &[1, 2], 5000);
+    (1..3).for_each(|zone_index| network.add_server(zone_index, 1));
+    assert_eq!(run_drains(&mut network, &[1, 2], 10_000), 0);
+    assert!(is_api_complete(&mut network, 0), "two drains have completed, and the registry needs their votes");
+}
