@@ -9,7 +9,7 @@ use framelog_protocol::{
 use super::SequencerContext;
 use super::deadline::{DeadlinePolicy, OpenFrame};
 use super::log_clock::LogClock;
-use super::resumption::{Resumption, ResumptionStep};
+use super::resumption::{RESEND_TIMEOUT_US, Resumption, ResumptionStep};
 use super::schedule::Schedule;
 use super::tail::Tail;
 use super::wait_meter::WaitMeter;
@@ -37,6 +37,8 @@ const GROUP_CHANGE_DURATION_US: u64 = 500_000;
 pub(super) struct FrameCloser {
     /// Whether the next frame is due and waits for inputs, so that any arrival may close it.
     is_waiting: bool,
+    /// Since when it has been waiting, without a stall that lasted as long as a wait for resends.
+    wait_start_us: u64,
     is_stalled: bool,
     /// When the next frame asked to be looked at again.
     wake_us: Option<u64>,
@@ -72,6 +74,7 @@ impl FrameCloser {
         }
         Self {
             is_waiting: false,
+            wait_start_us: 0,
             is_stalled: false,
             wake_us: None,
             clock_check_end_us: 0,
@@ -131,6 +134,9 @@ impl FrameCloser {
         if self.is_stalled || host.get_client_queue_delay_us() > MAX_WAKE_DELAY_US {
             self.deadline_policy.resume(now_us);
         }
+        if !self.is_waiting || wake_delay_us >= RESEND_TIMEOUT_US {
+            self.wait_start_us = now_us;
+        }
         (self.is_waiting, self.is_stalled) = (false, false);
         self.wake_us = self.update_deadline(context, tail, host);
         if self.wake_us.is_none() {
@@ -161,7 +167,9 @@ impl FrameCloser {
             let expected_us = context.frame_commit_us + tail.get_settings().get_frame_time_us(1);
             context.schedule.map_or(u64::MAX, |_| now_us.saturating_sub(expected_us + host.estimate_failover_us()))
         };
-        if let Some(return_deadline_us) = self.resumption.detect_pause(now_us, overdue_us, get_idle_us) {
+        if let Some(return_deadline_us) =
+            self.resumption.detect_pause(now_us, overdue_us, self.wait_start_us, get_idle_us)
+        {
             if frame == 0 {
                 self.resumption = Resumption::default();
                 return Some(self.rebase(context, tail, START_LEAD_US, host));

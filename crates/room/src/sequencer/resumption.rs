@@ -12,7 +12,7 @@ const PAUSE_THRESHOLD_US: u64 = 400_000;
 /// How long the players get to reconnect, which after a restart takes a handshake.
 const RETURN_TIMEOUT_US: u64 = 450_000;
 /// The same if only the schedule is behind, and the players have had frames. It covers the interval of their probes.
-const RESEND_TIMEOUT_US: u64 = 100_000;
+pub(super) const RESEND_TIMEOUT_US: u64 = 100_000;
 /// The old schedule is kept if the queued inputs bring the room this close to it.
 const MAX_REMAINING_DELAY_US: u64 = 100_000;
 
@@ -41,12 +41,21 @@ pub(super) enum Resumption {
 
 impl Resumption {
     /// Notes a pause if the next frame is far overdue. Returns the time until which its players count as present.
-    /// `get_idle_us` returns how long the room has committed no frame, besides a tick and a failover.
+    /// `get_idle_us` returns how long the room has committed no frame, besides a tick and a failover. The wait for resends
+    /// counts from `wait_start_us`, so that it does not add to the time for which the frame has already awaited its inputs.
     #[inline]
-    pub fn detect_pause(&mut self, now_us: u64, overdue_us: u64, get_idle_us: impl FnOnce() -> u64) -> Option<u64> {
+    pub fn detect_pause(
+        &mut self,
+        now_us: u64,
+        overdue_us: u64,
+        wait_start_us: u64,
+        get_idle_us: impl FnOnce() -> u64,
+    ) -> Option<u64> {
         (overdue_us > PAUSE_THRESHOLD_US && *self == Self::Running).then(|| {
-            let deadline_us =
-                now_us + if get_idle_us() > PAUSE_THRESHOLD_US { RETURN_TIMEOUT_US } else { RESEND_TIMEOUT_US };
+            let deadline_us = match get_idle_us() > PAUSE_THRESHOLD_US {
+                true => now_us + RETURN_TIMEOUT_US,
+                false => now_us.max(wait_start_us + RESEND_TIMEOUT_US),
+            };
             *self = Self::AwaitingPlayers { deadline_us };
             deadline_us
         })
