@@ -17,4 +17,13 @@ new leader have the same optional field, and those of earlier releases decode wi
 **Cost.** Four more bytes for each checksum above 2³², which is 240 B/s of uplink at 60 Hz, and up to 4 for each batch. A leader keeps 9 bytes instead of 4 for each of 256 frames and each token.
 A pair with a released game is still compared by 32 bits.
 
-**Tests.** `checksums_differ_in_all_64_bits_and_match_those_of_an_earlier_release`, the failovers and restarts of `check_comparison_after_leave`, and `attachment_of_an_earlier_release_has_no_high_halves`.
+**What I missed.** While a roommate is absent, the leader forwards each present seat's reports to both followers, and the high halves doubled those bytes. `saturated-storm.toml` then failed.
+Now only the first present seat's reports carry them, until there is a difference, and a repeated report adds its high half under a new leader. So a seat that is gone by then can lose its vote, or be compared by 32 bits if that first seat's reports are lost too.
+
+| Simulated, seeds 1 to 8 | Catch-up p99, mean and seed 1 | Longest stall of seed 1 |
+|---|---|---|
+| No high halves | 749 and 819 ms | 196 ms |
+| All forwarded | 811 and 1,085 ms | 320 ms |
+| Those of one seat, and [the wait for resends](../failover/resend-wait-adds-to-a-wait.md) | 758 and 885 ms | 244 ms |
+
+**Tests.** `repeated_report_adds_its_high_half`, `checksums_differ_in_all_64_bits_and_match_those_of_an_earlier_release`, the failovers and restarts of `check_comparison_after_leave`, and `attachment_of_an_earlier_release_has_no_high_halves`.

@@ -74,9 +74,12 @@ impl ChecksumComparer {
         let open_frames = self.next_frame..history.get_frame_count();
         for (frame, checksum) in batch.iter().filter(|(frame, _)| open_frames.contains(frame)) {
             let index = (frame % FRAME_CAPACITY) as usize;
-            // A seat's first report of a frame stands, so that it cannot withdraw one that has differed.
-            if !seats.is_subset(self.reporters[index]) {
-                let (reporters, checksums) = (self.reporters[index], &mut self.checksums[index * self.groups.len()..]);
+            let checksums = &mut self.checksums[index * self.groups.len()..];
+            // A seat's first report of a frame stands, so that it cannot withdraw one that has differed. One that an
+            // earlier leader has forwarded may lack its high half.
+            let adds_high_half = |old: Checksum| old.high_half.is_none() && old != checksum && old.matches(checksum);
+            if !seats.is_subset(self.reporters[index]) || adds_high_half(checksums[group_index]) {
+                let reporters = SeatSet(self.reporters[index].0 & !seats.0);
                 (self.reporters[index].0, checksums[group_index]) = (reporters.0 | seats.0, checksum);
                 // Until the first difference, any earlier report of a frame stands for all.
                 match self.groups.iter().position(|group| group.is_subset(reporters)) {
@@ -274,6 +277,20 @@ mod tests {
         let (desync, end) = compare_match(2, [&[[1; 4]; 2], &[[1; 4]], &[[2; 4]; 2]]);
         assert_eq!(end.reporting_seats, SeatSet(0b101));
         assert_eq!(desync, Some(Desync { frame: 0, minority: SeatSet::from_seat(2) }));
+    }
+
+    #[test]
+    fn repeated_report_adds_its_high_half() {
+        let mut committed = start_match();
+        commit_frames(&mut committed, 0, TICK_US, SlotKind::Input);
+        let history = committed.get_history().unwrap();
+        let mut comparer = ChecksumComparer::new(history);
+        for (seat, high_halves) in [(0, None), (1, Some(&[[1; 4]][..])), (0, Some(&[[2; 4]]))] {
+            assert_eq!(comparer.desync_frame, None);
+            let batch = ChecksumBatch { checksums: &[[7; 4]], high_halves, ..ChecksumBatch::default() };
+            comparer.insert(SeatSet::from_seat(seat), batch, history);
+        }
+        assert_eq!(comparer.desync_frame, Some(0));
     }
 
     #[test]

@@ -107,8 +107,13 @@ impl Sequencer {
         if self.tail.has_ended() || !get_claimed_seats(&self.tail).iter().any(is_missed) {
             return;
         }
+        // Until a difference, the high halves of the first present seat stand for all, which saves a third of the bytes.
+        let is_present = |seat: &usize| self.tail.get_slot_kinds().get(*seat) == SlotKind::Input;
+        let has_high_halves = self.checksums.as_ref().is_some_and(|comparer| comparer.desync_frame.is_some())
+            || (0..self.tail.get_seats().len()).find(is_present).is_none_or(|seat| seats.contains(seat));
         // The previous batch may have arrived before the roommate's first missed frame.
-        self.visit_open_reports(seats, first_frame.saturating_sub(BLOCK_FRAME_COUNT), |reports| {
+        self.visit_open_reports(seats, first_frame.saturating_sub(BLOCK_FRAME_COUNT), |mut reports| {
+            reports.batch.high_halves.take_if(|_| !has_high_halves);
             reports.store_new_reports(replica, host, |new_reports, replica, host| {
                 RoomMessage::OpenReports(new_reports).broadcast(replica, host)
             })
