@@ -67,3 +67,7 @@ One case stays open. These two executions give the same answers:
 `deletions.rs` in `replication` has a scripted test for each trigger and each cost. `lab/planted-bugs` plants each exception again.
 Three tests asserted that a lone log waits for a client. They now assert that it recovers without one, or that the undated node's tombstone vetoes it.
 The simulator's seeds no longer exempt a room that waits for a client from their deadlines.
+
+On real processes, two of the three reproductions passed even on the old code once servers ran the registry, because they look for a second result and the API served none.
+With a real wait of 30 minutes in place of a clock step, their 15 rooms were `running` again on the old code, and gave 404 on the new.
+`absences.rs` in the simulator has 19 seeds of up to 25 hours. Another 80 seeds, of 33 and 63 minutes, passed once.
