@@ -434,3 +434,14 @@ fn failovers_and_pauses_do_not_shorten_the_window_of_a_slow_room() {
         assert!(is_seated_after_random_restarts(seed), "seed {seed}");
     }
 }
+
+#[test]
+#[should_panic(expected = "a return after 20 s has lost its seat")]
+fn known_issue_return_at_the_end_of_the_window_loses_the_seat() {
+    for phase_ms in [0, 4, 8, 12] {
+        let mut world = World::start_match();
+        world.run_for_ms(phase_ms);
+        world.players[0].set_link_up(false);
+        assert_ne!(reconnect_after(&mut world, 20_000), SEAT_EXPIRED, "a return after 20 s has lost its seat");
+    }
+}
