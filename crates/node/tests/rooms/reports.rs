@@ -262,6 +262,27 @@ fn stall_that_ends_with_a_leader_change_is_one_pause() {
 }
 
 #[test]
+fn stall_is_a_pause_if_its_leader_fails_before_the_next_commit() {
+    for step_count in 0..40 {
+        let mut world = start_match();
+        let (leader, stall_us) = (world.get_leader(), world.now_us);
+        world.is_suspended = std::array::from_fn(|index| index != (leader + 1) % 3);
+        world.run_for_ms(2000);
+        world.is_suspended = [false; 3];
+        (0..step_count).for_each(|_| world.run_step(500));
+        world.is_running[leader] = false;
+        world.run_for_ms(1500);
+        let report = end_match(&mut world);
+        let events = get_match_events(&report);
+        let is_stall = |event: &&TimelineEvent| matches!(event.kind, EventKind::Paused { duration_ms: 1900..2800 });
+        let [pause] = Vec::from_iter(events.iter().filter(is_stall))[..] else {
+            panic!("step_count = {step_count}: {events:?}")
+        };
+        assert_event_time(&report, pause, stall_us, 100);
+    }
+}
+
+#[test]
 fn stall_of_the_successor_alone_is_no_pause() {
     for (stall_ms, offset) in [(350, 1), (350, 2), (2000, 1), (2000, 2)] {
         let mut world = start_match();

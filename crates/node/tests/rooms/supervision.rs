@@ -218,6 +218,31 @@ fn paused_lobby_withholds_frame_0_and_a_paused_room_takes_commands_and_ends() {
 }
 
 #[test]
+fn command_of_a_pause_gets_its_frame_if_the_match_ends_first() {
+    for (has_verdict, is_resumed) in [(true, false), (false, false), (true, true), (false, true)] {
+        let mut world =
+            World::with_players(SETTINGS.with_features([Feature::Commands].into()), SessionConfig::default());
+        let room_id = world.get_room().room_id;
+        world.run_for_ms(1500);
+        let frame = set_paused(&mut world, true).frame_count;
+        world.run_for_ms(1000);
+        let request = ApiRequest::SendCommand { room_id, payload: b"award".to_vec(), idempotency_key: None };
+        assert_eq!(world.call_api(request), ApiResponse::CommandConfirmed { frame });
+        set_paused(&mut world, !is_resumed);
+        let request =
+            if has_verdict { build_verdict_request(&world, 0, "forfeit") } else { ApiRequest::EndRoom { room_id } };
+        request_room(&mut world, request);
+        world.run_for_ms(500);
+        assert_eq!(inspect_room(&mut world).frame_count, frame + 1);
+        for player in &world.players {
+            assert_eq!(player.commands, [(frame, None, b"award".to_vec())]);
+            assert_eq!(player.session.get_state(), SessionState::Ended);
+        }
+        world.assert_histories_agree();
+    }
+}
+
+#[test]
 fn verdict_decides_a_disputed_match_through_a_failover_and_restarts() {
     for (delay_ms, restart) in FAILURE_DELAYS_MS.into_iter().zip(Restart::ALL.into_iter().cycle()) {
         let mut world = start_disputed_match(SessionConfig::default());

@@ -147,6 +147,12 @@ impl History {
         self.cold.activity.as_ref()?.backend_commands.iter().copied().find(|record| record.id == id)
     }
 
+    /// Returns whether the next frame has a command of the backend.
+    pub fn has_pending_backend_command(&self) -> bool {
+        let record = self.cold.activity.as_ref().and_then(|activity| activity.backend_commands.back());
+        record.is_some_and(|record| record.frame == self.frame_count)
+    }
+
     /// Returns whether the outcomes end the match: all tokens with open seats have submitted one, or more than half of
     /// those and of all tokens. A departure thus gives no minority the end against a remaining player.
     #[inline]

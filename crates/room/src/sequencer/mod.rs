@@ -317,6 +317,7 @@ impl Sequencer {
             _ if self.tail.has_all_frames() => {}
             0 => self.end(replica, reason, host),
             _ => {
+                self.append_command_frame(replica, host);
                 self.report_writer.log_samples(replica, &mut self.tail, self.frames.get_wait_meter(), host);
                 if self.tail.propose(replica, Entry::Stopped(reason), host) {
                     self.report_writer.record_reconnects(&self.tail, host);

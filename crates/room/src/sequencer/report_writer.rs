@@ -34,6 +34,8 @@ struct ColdState {
     takeover: Option<Takeover>,
     /// A gap in this replica's commits that ended just before its newest one, until the takeover is logged.
     commit_gap_us: Option<Range<u64>>,
+    /// The committed frames before the latest pause that was logged ahead of its last commit.
+    open_pause_frame_count: u32,
     /// Whether the connections' counters have been reset since the takeover.
     has_baseline: bool,
     /// What has not been logged yet, for each token.
@@ -100,12 +102,29 @@ impl ReportWriter {
         }
         let previous_frame_count = std::mem::replace(&mut self.committed_frame_count, context.committed_frame_count);
         if previous_frame_count == context.committed_frame_count {
+            if context.now_us as i64 > self.commit_us + MIN_PAUSE_US {
+                self.log_open_pause(context, tail, host);
+            }
             return;
         }
         let previous_us = std::mem::replace(&mut self.commit_us, get_commit_us(context));
         if context.frame_commit_us as i64 > previous_us + MIN_PAUSE_US && !has_backend_pause(tail, previous_frame_count)
         {
             log_pause(context.frame_commit_us as i64 - previous_us, context, tail, host);
+        }
+    }
+
+    /// Logs a pause so far, once a frame is closed that can end it. A successor may commit that frame before this leader
+    /// does, and cannot tell the pause from a stall of its own.
+    #[cold]
+    fn log_open_pause(&mut self, context: &mut SequencerContext, tail: &mut Tail, host: &mut impl Host) {
+        let frame_count = context.committed_frame_count;
+        if tail.get_frame_count() > frame_count
+            && self.cold.open_pause_frame_count != frame_count
+            && !(tail.is_paused() || has_backend_pause(tail, frame_count))
+            && annotate_pause(context.now_us as i64 - self.commit_us, context, tail, host).is_some()
+        {
+            self.cold.open_pause_frame_count = frame_count;
         }
     }
 
@@ -228,18 +247,25 @@ fn record_interval(
 
 /// Returns whether the backend has paused the match right after `frame_count` frames. Such a gap is no fault.
 #[cold]
-fn has_backend_pause(tail: &Tail, frame_count: u32) -> bool {
+pub(super) fn has_backend_pause(tail: &Tail, frame_count: u32) -> bool {
     tail.get_supervision().is_some_and(|state| state.pause_change_count > 0 && state.pause_frame_count == frame_count)
 }
 
-/// Logs the `gap_us` before the newest commit, unless the tick rate explains it.
+/// Logs and counts the `gap_us` before the newest commit, unless the tick rate explains it.
 #[cold]
 fn log_pause(gap_us: i64, context: &mut SequencerContext, tail: &mut Tail, host: &mut impl Host) {
-    if gap_us > tail.get_settings().get_round_us() as i64 + MIN_PAUSE_US {
-        let duration_ms = u32::try_from(gap_us / 1000).unwrap_or(u32::MAX);
+    if let Some(duration_ms) = annotate_pause(gap_us, context, tail, host) {
         host.get_counters().quality.pause_ms.record_value(duration_ms);
+    }
+}
+
+/// Returns the duration that it has logged. The report merges overlapping pauses.
+fn annotate_pause(gap_us: i64, context: &mut SequencerContext, tail: &mut Tail, host: &mut impl Host) -> Option<u32> {
+    (gap_us > tail.get_settings().get_round_us() as i64 + MIN_PAUSE_US).then(|| {
+        let duration_ms = u32::try_from(gap_us / 1000).unwrap_or(u32::MAX);
         if let Some(time_ms) = tail.read_report_time_ms(host) {
             tail.annotate_report(context.replica, &ReportAnnotation::PauseEnded { time_ms, duration_ms }, host);
         }
-    }
+        duration_ms
+    })
 }

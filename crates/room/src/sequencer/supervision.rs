@@ -1,8 +1,12 @@
 //! The leader's part in the backend's pauses, and in the wait for a referee's verdict.
 
-use framelog_protocol::{MAX_PAUSED_MS, Phase, SUPERVISION_INTERVAL_MS, Supervision, VERDICT_TIMEOUT_MS};
+use framelog_protocol::{
+    Entry, FrameDelta, MAX_PAUSED_MS, Phase, SUPERVISION_INTERVAL_MS, SeatSet, SeatStatus, SlotKind, SlotKinds,
+    Supervision, VERDICT_TIMEOUT_MS,
+};
 use framelog_replication::Replica;
 
+use super::report_writer::has_backend_pause;
 use super::{ClockReading, Sequencer, SequencerContext};
 use crate::Host;
 
@@ -46,6 +50,28 @@ impl Sequencer {
         };
         self.append_supervision(context, &next_state, host);
         None
+    }
+
+    /// Call it before the match stops. A command in a pause is answered before its frame exists, so this appends that
+    /// frame. It has no inputs, because the players sample none in a pause.
+    pub(super) fn append_command_frame(&mut self, replica: &mut Replica, host: &mut impl Host) {
+        let (tail, frame_count) = (&self.tail, self.tail.get_frame_count());
+        let has_answered_command = tail.has_pending_backend_command() && has_backend_pause(tail, frame_count);
+        if !has_answered_command || frame_count >= tail.get_settings().frame_limit {
+            return;
+        }
+        let mut kinds = SlotKinds::default();
+        for (seat, state) in tail.get_seats().iter().enumerate() {
+            let kind = match state.status {
+                _ if state.is_closed() || tail.has_former_player_commands(SeatSet::from_seat(seat)) => SlotKind::Left,
+                SeatStatus::Claimed if state.absent_frame_count == 0 => SlotKind::Late,
+                _ => SlotKind::Absent,
+            };
+            kinds.set(seat, kind);
+        }
+        let kinds = (kinds != tail.get_slot_kinds()).then_some(kinds);
+        let frame = FrameDelta { kinds, changed_seats: SeatSet::EMPTY, changed_inputs: &[] };
+        self.tail.propose(replica, Entry::Frame(frame), host);
     }
 
     /// Lets the match end without a verdict.
