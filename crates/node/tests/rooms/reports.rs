@@ -167,8 +167,8 @@ fn events_after_a_backends_pause_have_their_times() {
     }
 }
 
-#[test]
-fn return_in_the_first_frame_after_an_outage_has_its_time() {
+/// Returns a match whose seat 2 has returned in the first frame after an outage of all nodes.
+fn play_return_after_outage() -> World {
     let mut world = start_match();
     world.players[2].set_link_up(false);
     world.run_for_ms(1000);
@@ -177,6 +177,18 @@ fn return_in_the_first_frame_after_an_outage_has_its_time() {
     world.run_for_ms(4000);
     world.is_running = [true; 3];
     world.run_for_ms(2000);
+    world
+}
+
+#[test]
+#[should_panic(expected = "reconnect_count")]
+fn known_issue_return_at_the_end_of_an_outage_is_two_reconnects() {
+    assert_eq!(end_match(&mut play_return_after_outage()).seats[2].reconnect_count, 1, "reconnect_count");
+}
+
+#[test]
+fn return_in_the_first_frame_after_an_outage_has_its_time() {
+    let mut world = play_return_after_outage();
     let end_us = world.now_us;
     let report = end_match(&mut world);
     assert_event_time(&report, report.timeline.last().unwrap(), end_us, 100);
