@@ -97,6 +97,8 @@ impl MeasuredLoad {
     /// Returns whether this load and `datagrams_per_s` are too small to overload an event loop.
     pub fn is_nearly_idle(&self, datagrams_per_s: f32) -> bool {
         let room_cost = self.started_cost as f32 * LEADER_WEIGHT + self.started_followed_cost as f32 * FOLLOWER_WEIGHT;
+        // The followers of overloaded leaders also serve their players, so no replica counts for less than a third.
+        let room_cost = room_cost.max((self.started_cost as f32 + self.started_followed_cost as f32) / 3.0);
         room_cost + (self.spectator_cost as f32) < (MAX_IDLE_ROOM_COUNT * STANDARD_ROOM_COST) as f32
             && datagrams_per_s < MAX_IDLE_DATAGRAMS_PER_S
     }
@@ -296,6 +298,15 @@ mod tests {
         assert!(lacks_cpu_time(100, 56_000.0, 0.6, false), "a busy loop stalls");
         assert!(lacks_cpu_time(50, 4000.0, 1.0, true), "the rooms' frames are grouped");
         assert!(lacks_cpu_time(0, 100_000.0, 1.0, true), "other traffic overloads the loop");
+    }
+
+    #[test]
+    fn a_node_that_follows_many_rooms_and_leads_none_is_not_nearly_idle() {
+        let is_nearly_idle = |room_count: u32| {
+            MeasuredLoad { started_followed_cost: room_count * STANDARD_ROOM_COST, ..Default::default() }
+                .is_nearly_idle(0.0)
+        };
+        assert_eq!([30, 150].map(is_nearly_idle), [true, false]);
     }
 
     #[test]
