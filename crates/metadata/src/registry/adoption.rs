@@ -5,7 +5,7 @@ use framelog_protocol::RoomId;
 use super::Registry;
 use super::keys::{KeyHash, KeyRow};
 use super::room_ids::{IdClass, get_number};
-use crate::api::{AdoptedRoom, Response, Retention, RoomStatus};
+use crate::api::{AdoptedRoom, Key, Response, Retention, RoomStatus};
 
 impl Registry {
     fn is_unknown(&self, room_id: RoomId) -> bool {
@@ -102,7 +102,9 @@ impl Registry {
             self.live_rooms.insert(room_id, None);
         } else if room.has_leader {
             // Another server may have reported a partial replay from before the room's recovery.
-            self.revive_room(room_id, None);
+            // `offer_reported_key` decides on a key that the room no longer has.
+            let is_bound = |key: &&Key| self.find_key_row(key.key_hash).is_some_and(|row| row.room_id == room_id);
+            self.revive_room(room_id, room.key.as_ref().filter(is_bound));
         }
         let live_key_hash = self.live_rooms.get(room_id).copied().flatten();
         if let Some(Retention { age_s, retention_s }) = room.retention {

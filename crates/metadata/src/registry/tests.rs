@@ -233,6 +233,19 @@ fn a_revived_room_regains_its_key_unless_another_room_has_it() {
     }
 }
 
+/// The report of a room without players does not outweigh the binding from its registration.
+#[test]
+fn a_lost_room_that_a_sweep_reports_with_a_leader_regains_its_key() {
+    let mut fixture = Fixture::new();
+    let room_id = fixture.create_room(1);
+    fixture.apply_request(Request::MarkRoomLost { room_id, searched_status: RoomStatus::Live, retention_s: 60 });
+    fixture.start_sweep();
+    fixture.apply_request(Request::AdoptRoom(AdoptedRoom { has_leader: true, ..describe_room(room_id, None) }));
+    fixture.registry.finish_sweep(SENDER_ID);
+    fixture.advance_clock(1000);
+    assert_eq!(fixture.find_room(1), Some(room_id));
+}
+
 #[test]
 fn a_server_that_has_not_reported_its_rooms_is_told_of_no_foreign_one_that_it_is_closed() {
     let mut fixture = Fixture::new();
