@@ -27,7 +27,7 @@ A server stops, and its directory is copied. Either the copy replaces the origin
 So a copy is either always verified or never. It was always, to let an operator move a directory to another volume, and is now never: the marker names the inode and the birth time of `identity.toml`.
 
 - Not its `ctime`, because Kubernetes' `fsGroup` and many entry points change every file's owner at each start. Not its device number, which changes when a volume is attached again.
-- `rsync` restores only the files that differ, and that file never changes. So each start renews its modification time.
+- `rsync` restores only the files that differ, and that file never changes. So each start renewed its modification time, and [now replaces the file](restored-markers-and-directories.md).
 - A volume's snapshot keeps its inodes. For that case a newer marker of the same id that cannot be opened voids the proof. Another local user can thus make a restart count like a reboot, which the log then says.
 
 **Still open, and not closable on one host:** a snapshot or an untouched original, after a run on another host or with another marker directory. The host then has exactly the bytes of a plain restart.

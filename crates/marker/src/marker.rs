@@ -99,7 +99,11 @@ impl Marker {
             let has_shared_boot = iter_pairs().any(|(marked, log)| marked.shares_boot(log));
             return if has_shared_boot { Comparison::Forked } else { Comparison::Unrelated };
         }
-        match iter_pairs().map(|(marked, log)| marked.compare_log(log)).max().unwrap_or(Comparison::Unrelated) {
+        match iter_pairs()
+            .map(|(marked, log)| marked.compare_log(log, self.is_proof))
+            .max()
+            .unwrap_or(Comparison::Unrelated)
+        {
             Comparison::Incomplete => {
                 let iter_orders = || iter_pairs().map(|(marked, log)| marked.compare_run_start(log));
                 let is_original = iter_orders().all(|order| order.is_some_and(Ordering::is_ge))
@@ -162,7 +166,7 @@ impl MarkedLog {
         (log.boot_ids.last() == Some(boot_before_run)).then(|| log.last_sequence.cmp(&self.run_start_sequence))
     }
 
-    fn compare_log(&self, log: &RestoredLog) -> Comparison {
+    fn compare_log(&self, log: &RestoredLog, is_proof: bool) -> Comparison {
         if self.is_superseded(log) {
             return Comparison::Superseded;
         }
@@ -172,8 +176,9 @@ impl MarkedLog {
         // A copy that another boot has continued can have the same sequences, so the boot must match too.
         let (last_id, has_synced) = (log.boot_ids.last(), self.synced_sequence > self.restored_sequence);
         let has_boot = last_id == self.boot_ids.last() || !has_synced && last_id == self.boot_ids.iter().nth_back(1);
-        let has_batches =
-            log.first_sequence <= self.oldest_needed_sequence && log.last_sequence >= self.synced_sequence;
+        // Without proof, the run may have released more batches since.
+        let has_oldest_batch = !is_proof || log.first_sequence <= self.oldest_needed_sequence;
+        let has_batches = has_oldest_batch && log.last_sequence >= self.synced_sequence;
         if has_boot && has_batches { Comparison::Complete } else { Comparison::Incomplete }
     }
 }

@@ -58,13 +58,16 @@ pub fn start_boot(markers: &[Marker], logs: &[RestoredLog]) -> BootStart {
         Comparison::Complete | Comparison::Incomplete | Comparison::Diverged => true,
     };
     let is_damaged = logs.iter().any(|log| log.is_corrupt || (log.boot_ids.is_empty() && log.last_sequence > 0));
+    // A copy of a marker matches the backup that it was taken with, so only a proof outweighs a marker that shows a loss.
+    let is_proven =
+        markers.iter().zip(&comparisons).any(|(marker, found)| marker.is_proof && *found == Comparison::Complete);
+    let is_incomplete = !is_proven && comparisons.contains(&Comparison::Incomplete);
     let (verdict, is_outdated) = match (complete_index, comparisons.iter().filter(is_match).count()) {
         (Some(index), 1) if markers[index].is_proof => (Verdict::Verified, markers[index].is_outdated),
-        _ if is_damaged => (Verdict::Outdated, true),
+        _ if is_damaged || is_incomplete => (Verdict::Outdated, true),
         (Some(_), 1) => (Verdict::Unverified, false),
         // Another run has continued from a copy of this disk, and may have acknowledged writes.
         (Some(index), _) => (Verdict::Unverified, markers[index].is_outdated),
-        (None, _) if comparisons.contains(&Comparison::Incomplete) => (Verdict::Outdated, true),
         (None, _) => (Verdict::Unverified, false),
     };
     let is_diverged = was_diverged

@@ -237,6 +237,32 @@ fn a_marker_with_another_binding_or_change_time_exposes_an_old_disk_but_verifies
     }
 }
 
+fn copy_marker(server: &mut Server) -> Marker {
+    let bytes = server.memory.get_current_marker().encode(b"here", WRITE_TIME_US);
+    Marker::decode(&bytes, b"elsewhere", WRITE_TIME_US).unwrap()
+}
+
+#[test]
+fn a_copy_of_a_marker_does_not_outdate_a_disk_that_has_since_released_batches() {
+    let mut server = Server::create(0);
+    let copy = copy_marker(&mut server);
+    server.sync_batch(0, 2);
+    server.disk.deleted_counts[0] = 1;
+    assert_eq!(start_boot(&[copy], &server.restore_logs(2)).verdict, Verdict::Unverified);
+}
+
+#[test]
+fn a_copy_of_a_marker_does_not_hide_the_loss_that_another_marker_shows() {
+    let mut server = Server::create(0);
+    let (copy, old_logs) = (copy_marker(&mut server), server.restore_logs(2));
+    server.memory = HostMemory::default();
+    server.restart_and_sync();
+    let current = server.memory.get_current_marker().clone();
+    for markers in [[copy.clone(), current.clone()], [current, copy]] {
+        assert_eq!(start_boot(&markers, &old_logs).verdict, Verdict::Outdated);
+    }
+}
+
 /// This crate in format version 1 has encoded the file, in the second boot of a run that began on a backup.
 #[test]
 fn a_marker_of_version_1_exposes_an_old_disk_and_passes_on_its_loss() {

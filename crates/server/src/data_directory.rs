@@ -23,7 +23,6 @@ use framelog_protocol::{BootId, ServerId};
 use framelog_wal::Quarantine;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
-use rustix::fs::{AtFlags, CWD, Timespec, Timestamps, UTIME_NOW};
 use serde::{Deserialize, Serialize};
 
 use crate::marker_file::{DiskIdentity, identify_inode};
@@ -109,17 +108,22 @@ impl DataDirectory {
         self.file_system.get_disk_space(&self.path).with_context(describe_failure)
     }
 
-    /// Returns the inode of `identity.toml`, and the birth time of `wal`, which no upgrade replaces. It also renews the former's
-    /// modification time, so that a tool which restores only changed files, like `rsync`, replaces that one too.
+    /// Replaces `identity.toml`, and returns its old and new inode, and the birth time of `wal`, which no upgrade replaces.
+    /// So no marker from before this run matches the directory again, even if its files are restored in place.
     pub fn claim_identity(&self) -> Result<DiskIdentity> {
         let path = self.path.join("identity.toml");
-        let now = Timespec { tv_sec: 0, tv_nsec: UTIME_NOW };
-        let times = Timestamps { last_access: now, last_modification: now };
-        if let Err(error) = rustix::fs::utimensat(CWD, &path, &times, AtFlags::empty()) {
-            tracing::warn!(%error, "cannot set the modification time of {}", path.display());
+        let read_inode = || {
+            let metadata = path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
+            anyhow::Ok(identify_inode(&metadata))
+        };
+        let previous_inode = read_inode()?;
+        let bytes = read_file(&*self.file_system, &path);
+        // A server must start on a full disk.
+        if let Err(error) = bytes.and_then(|bytes| write_file_atomically(&*self.file_system, &path, &bytes)) {
+            tracing::warn!(%error, "cannot replace {}", path.display());
         }
-        let inode = identify_inode(&path.metadata().with_context(|| format!("cannot read {}", path.display()))?);
-        Ok(DiskIdentity { inode, birth_time: self.get_wal_path().metadata().and_then(|wal| wal.created()).ok() })
+        let birth_time = self.get_wal_path().metadata().and_then(|wal| wal.created()).ok();
+        Ok(DiskIdentity { previous_inode, inode: read_inode()?, birth_time })
     }
 
     pub fn get_file_system(&self) -> Arc<dyn FileSystem> {

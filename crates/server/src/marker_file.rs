@@ -31,6 +31,8 @@ pub(crate) type SharedMarkerFile = Arc<Mutex<MarkerFile>>;
 /// What differs for a data directory that was copied or restored file by file.
 #[derive(Debug)]
 pub(crate) struct DiskIdentity {
+    /// What `inode` was in the previous run.
+    pub previous_inode: Vec<u8>,
     /// See [`identify_inode`].
     pub inode: Vec<u8>,
     pub birth_time: Option<SystemTime>,
@@ -202,7 +204,7 @@ impl MarkerDirectory {
         let write_file = || -> Result<()> {
             let locked_file = replaced_file.map_or_else(|| self.create_file(), Ok)?;
             let (file, _) = marker_file.locked_file.insert(locked_file);
-            let binding = get_binding(&file.metadata()?, &marker_file.disk_identity);
+            let binding = get_binding(&file.metadata()?, &marker_file.disk_identity.inode);
             let bytes = marker_file.marker.encode(&binding, get_unix_time_us());
             marker_file.byte_count = bytes.len() as u64;
             file.write_all_at(&bytes, 0)?;
@@ -261,8 +263,8 @@ pub(crate) fn identify_inode(metadata: &Metadata) -> Vec<u8> {
 }
 
 /// Returns what differs for any copy of the file with `metadata`, or of the disk. Each `tmpfs` numbers its inodes from 1.
-fn get_binding(metadata: &Metadata, disk_identity: &DiskIdentity) -> Vec<u8> {
-    [&metadata.dev().to_le_bytes()[..], &identify_inode(metadata), &disk_identity.inode].concat()
+fn get_binding(metadata: &Metadata, disk_inode: &[u8]) -> Vec<u8> {
+    [&metadata.dev().to_le_bytes()[..], &identify_inode(metadata), disk_inode].concat()
 }
 
 #[expect(clippy::disallowed_methods, reason = "it is compared only with the time that the kernel gives the same write")]
@@ -276,7 +278,7 @@ fn read_marker(mut file: &File, disk_identity: &DiskIdentity) -> Option<Marker> 
     let metadata = file.metadata().ok()?;
     let change_time_us = (metadata.ctime() * 1_000_000 + metadata.ctime_nsec() / 1000) as u64;
     migration::decode_original_marker(&bytes, &metadata, disk_identity.birth_time)
-        .or_else(|| Marker::decode(&bytes, &get_binding(&metadata, disk_identity), change_time_us).ok())
+        .or_else(|| Marker::decode(&bytes, &get_binding(&metadata, &disk_identity.previous_inode), change_time_us).ok())
 }
 
 /// Creates the directory `path` if needed. A marker on a disk could be restored together with the WAL.

@@ -181,9 +181,10 @@ fn replay_room_wal(
 
 /// Compares `logs` with the host's markers, and returns the proof for each.
 fn verify_disk(context: &ServerContext, logs: &[RestoredLog]) -> Result<(Option<SharedMarkerFile>, Vec<DiskProof>)> {
+    let disk_identity = context.data_directory.claim_identity()?;
     let (marker_file, proofs) = match &context.marker_directory {
         Some(directory) => {
-            let (marker_file, proofs) = directory.start_boot(logs, context.data_directory.claim_identity()?);
+            let (marker_file, proofs) = directory.start_boot(logs, disk_identity);
             context
                 .disk_metrics
                 .has_marker

@@ -69,6 +69,17 @@ impl Quarantine {
         self.list_segments()?.iter().try_for_each(|(log, segment_id)| log.remove_segment(*segment_id))
     }
 
+    /// Returns whether `log`, whose newest segment has `newest_segment_id`, has had no append since its latest quarantine.
+    pub(crate) fn has_same_end(&self, log: &SegmentDirectory, newest_segment_id: Option<u64>) -> io::Result<bool> {
+        let Some(index) = self.list_logs()?.pop() else { return Ok(false) };
+        let copy = self.directory.get_subdirectory(index.to_string());
+        let copied_ids = copy.list_segments()?;
+        Ok(match newest_segment_id {
+            Some(id) => copied_ids.contains(&id) && copy.read_segment(id)?.bytes == log.read_segment(id)?.bytes,
+            None => !copied_ids.is_empty(),
+        })
+    }
+
     fn list_logs(&self) -> io::Result<Vec<u64>> {
         let names =
             ignore_not_found(self.directory.file_system.list_directory(&self.directory.path))?.unwrap_or_default();

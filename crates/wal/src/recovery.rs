@@ -3,7 +3,7 @@
 use std::io;
 
 use crate::format::{count_content_bytes, decode_header, decode_record, salvage_records};
-use crate::quarantine::DamagedLog;
+use crate::quarantine::{DamagedLog, Quarantine};
 use crate::segment_directory::SegmentDirectory;
 
 /// Why a log cannot be opened. Damaged content is not an error: see [`RecoveryReport`].
@@ -27,7 +27,7 @@ pub struct RecoveryReport {
     /// The size of the sectors that the disk could not read, in the segments from the end of the prefix on.
     pub unreadable_bytes: u64,
     /// More than a torn write followed the prefix, so the log as it was found is in the [`Quarantine`](crate::Quarantine)
-    /// by now, or on a full disk before the first append.
+    /// by now, or on a full disk before the first append. Every opening reports it until that append.
     pub is_quarantined: bool,
 }
 
@@ -108,6 +108,9 @@ pub(crate) fn recover_prefix<E>(
         Some(DamagedLog::new(directory, segment_ids.clone(), discarded_ids)?)
     } else {
         discarded_ids.into_iter().try_for_each(|segment_id| directory.remove_segment(segment_id))?;
+        // The process that has found the damage may have ended before it stored any consequence.
+        let quarantine = Quarantine::new(directory.file_system.clone(), &directory.path);
+        report.is_quarantined = quarantine.has_same_end(directory, segment_ids.last().copied())?;
         None
     };
     let next_sequence = if segment_ids.is_empty() { 1 } else { next_sequence };

@@ -105,6 +105,22 @@ fn a_flipped_bit_at_the_start_deletes_nothing() {
 }
 
 #[test]
+fn damage_is_reported_until_a_batch_is_appended() {
+    for segment_index in 0..2 {
+        let (disk, ..) = create_log(500);
+        let mut names = disk.list_directory(DIRECTORY.as_ref()).unwrap();
+        names.sort();
+        disk.flip_bit(&Path::new(DIRECTORY).join(&names[segment_index]), 0);
+        assert!(open_wal(&disk).1.is_quarantined);
+        let (mut wal, report) = open_wal(&disk);
+        assert!(report.is_quarantined, "segment {segment_index}: {report:?}");
+        append_batches(&mut wal, 1);
+        wal.sync().unwrap();
+        assert!(!open_wal(&disk).1.is_quarantined, "segment {segment_index}");
+    }
+}
+
+#[test]
 fn an_unreadable_sector_ends_the_prefix_and_the_batches_after_it_are_kept() {
     let (disk, _, path) = create_log(500);
     disk.set_unreadable_offset(&path, Some(5000));

@@ -4,6 +4,7 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
+use std::process::Command;
 use std::time::Duration;
 
 use framelog_client::{Refusal, SessionError, SessionState};
@@ -127,6 +128,27 @@ fn a_moved_directory_recovers_with_one_other_server() {
 fn a_copy_that_matches_its_marker_needs_both_others() {
     let (mut cluster, matches) = kill_servers_after_backup();
     cluster.start_server(0, NEWEST_DISK).unwrap();
+    assert_pause_until_all_return(cluster, matches, 0);
+}
+
+#[test]
+fn a_directory_that_is_restored_in_place_after_a_run_without_its_marker_needs_both_others() {
+    let (mut cluster, matches) = kill_servers_after_backup();
+    let (directory, marker_directory) = (cluster.get_data_directory(0), cluster.get_marker_directory(0));
+    let (backup, hidden_markers) = (directory.with_file_name("backup"), marker_directory.with_file_name("hidden"));
+    let copy_files = |source: &Path, destination: &Path| {
+        assert!(Command::new("cp").arg("-a").arg(source.join(".")).arg(destination).status().unwrap().success());
+    };
+    copy_files(&directory, &backup);
+    fs::rename(&marker_directory, &hidden_markers).unwrap();
+    cluster.start_server(0, INTACT).unwrap();
+    assert_eq!(sum_metric(&cluster, &[0], "framelog_disk_verified_restarts"), 0);
+    cluster.kill_server(0);
+    fs::remove_dir_all(&marker_directory).unwrap();
+    fs::rename(&hidden_markers, &marker_directory).unwrap();
+    ["wal", "registry"].into_iter().for_each(|name| fs::remove_dir_all(directory.join(name)).unwrap());
+    copy_files(&backup, &directory);
+    cluster.start_server(0, INTACT).unwrap();
     assert_pause_until_all_return(cluster, matches, 0);
 }
 

@@ -22,14 +22,16 @@ impl RegistryWal {
         file_system: Arc<dyn FileSystem>,
         directory: &Path,
     ) -> Result<(Self, StoredState), OpenError<RestoreError>> {
-        // What the previous start has found damaged has been there for an operator to inspect.
-        Quarantine::new(file_system.clone(), directory).remove_segments()?;
+        let quarantine = Quarantine::new(file_system.clone(), directory);
         let mut stored = StoredState::default();
         let (wal, report) =
             Wal::open(file_system, directory, SEGMENT_BYTES, |sequence, bytes| stored.restore_batch(sequence, bytes))?;
         if report.is_quarantined {
             tracing::warn!("discarded the registry's WAL from a corrupt record on; the other servers restore it");
             stored.record_corruption();
+        } else {
+            // What an earlier start has found damaged has been there for an operator to inspect.
+            quarantine.remove_segments()?;
         }
         Ok((Self { wal, release_sequence: 0 }, stored))
     }

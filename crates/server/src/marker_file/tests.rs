@@ -14,7 +14,8 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use super::*;
 use crate::wal_writer::create_wal_channel;
 
-const DISK_IDENTITY: DiskIdentity = DiskIdentity { inode: Vec::new(), birth_time: Some(UNIX_EPOCH) };
+const DISK_IDENTITY: DiskIdentity =
+    DiskIdentity { previous_inode: Vec::new(), inode: Vec::new(), birth_time: Some(UNIX_EPOCH) };
 const VERIFIED: DiskProof = DiskProof { verified_boot_count: 2, ..DiskProof::UNVERIFIED };
 const OUTDATED: DiskProof = DiskProof { is_outdated: true, ..DiskProof::UNVERIFIED };
 
