@@ -11,6 +11,13 @@ build_earlier_games() {
   run_at_idle_priority lab/build-release 96f8036a minimal_game && run_at_idle_priority lab/build-release 54a09d53 minimal_game
 }
 
+# Makes .ci/isolate give each command a disk of its own. The library has a new name for each run, so none is replaced in use.
+enable_private_disks() {
+  SYNC_DELAY_LIBRARY=$(mktemp "$PWD/target/sync-delay-XXXXXX.so")
+  export SYNC_DELAY_LIBRARY
+  cc -shared -fPIC -Wall -Wextra -Werror -fanalyzer -o "$SYNC_DELAY_LIBRARY" lab/sync-delay.c
+}
+
 # Runs a command under SCHED_IDLE, so that it yields the CPU to every test on real time.
 run_at_idle_priority() {
   chrt --idle 0 "$@"

@@ -25,7 +25,7 @@ fn build_release(release: &str, program: &str) -> PathBuf {
     String::from_utf8(output.stdout).unwrap().trim_end().into()
 }
 
-/// A room in which three games play, and a fourth watches with a delay.
+/// A room in which three games play, and two more watch with a delay.
 struct ReleaseMatch {
     room_id: String,
     games: Vec<ChildProcess>,
@@ -48,7 +48,8 @@ impl ReleaseMatch {
             command.arg(token).stdout(Stdio::piped());
             ChildProcess::spawn(command, &[]).unwrap()
         };
-        let games = tokens.chain([spectator_token.as_str()]).zip(game_paths.iter().cycle()).map(start_game).collect();
+        let games =
+            tokens.chain([spectator_token.as_str(); 2]).zip(game_paths.iter().cycle()).map(start_game).collect();
         Self { games, room_id }
     }
 

@@ -37,7 +37,7 @@ fn slow_servers_during(cluster: &LocalCluster, server_indices: &[usize], action:
 /// A server counts as slow only beside peers with at most half of its lateness, so those need idle CPUs.
 ///
 /// A stop that the host prolongs causes a failover, after which the room rightly returns until its server is found to be
-/// slow. So the simulator's `each_room_leaves_a_slow_server_once_and_stays_if_all_are_slow` counts the moves.
+/// slow. So each failover permits one handover. The simulator's `each_room_leaves_a_slow_server_once_*` has the exact counts.
 #[test]
 #[ignore = "takes 30 s"]
 fn timed_a_room_leaves_a_slow_server_once_and_stays_if_all_are_slow() {
@@ -46,14 +46,23 @@ fn timed_a_room_leaves_a_slow_server_once_and_stays_if_all_are_slow() {
     let mut live_match = LiveMatch::join(&room.tokens);
     let has_reported_slowness =
         |index| std::fs::read_to_string(cluster.get_log_path(index)).unwrap().contains("slower than its peers");
-    let count_returns = || {
+    let count_leader_changes = |field: &str, value: serde_json::Value| {
         let path = format!("/v1/rooms/{}/timeline", room.room_id);
         let timeline: serde_json::Value = cluster.get_api_client(0).fetch_json(&path).unwrap();
-        let is_return = |event: &&serde_json::Value| event["type"] == "leader_changed" && event["server_id"] == 2;
-        timeline["events"].as_array().unwrap().iter().filter(is_return).count()
+        let is_counted = |event: &&serde_json::Value| event["type"] == "leader_changed" && event[field] == value;
+        timeline["events"].as_array().unwrap().iter().filter(is_counted).count()
     };
+    // Handovers are read first, because each return follows its failover.
+    let assert_extra_handovers = |max_count: usize| {
+        let [handover_count, failover_count] =
+            ["handover", "failover"].map(|reason| count_leader_changes("reason", reason.into()));
+        assert!(handover_count <= failover_count + max_count, "{handover_count} handovers, {failover_count} failovers");
+    };
+    let count_moves =
+        || (count_leader_changes("reason", "handover".into()), count_leader_changes("server_id", 2.into()));
     slow_servers_during(&cluster, &[0, 1, 2], || live_match.play_for(Duration::from_secs(8)));
     assert_eq!([0, 1, 2].map(has_reported_slowness), [false; 3]);
+    assert_extra_handovers(0);
 
     slow_servers_during(&cluster, &[2], || {
         let start = Instant::now();
@@ -61,11 +70,14 @@ fn timed_a_room_leaves_a_slow_server_once_and_stays_if_all_are_slow() {
             has_reported_slowness(2) && cluster.find_leader(&room.room_id).is_some_and(|index| index != 2)
         });
         println!("the room moved after {:?}", start.elapsed());
-        let earlier_return_count = count_returns();
+        // The timeline has the move once the new leader has committed a frame.
+        live_match.play_frames(30);
+        let earlier_move_counts = count_moves();
         live_match.play_for(Duration::from_secs(6));
         assert_ne!(cluster.find_leader(&room.room_id), Some(2));
-        assert_eq!(count_returns(), earlier_return_count);
+        assert_eq!(count_moves(), earlier_move_counts);
     });
+    assert_extra_handovers(1);
     assert_eq!([0, 1].map(has_reported_slowness), [false; 2]);
     live_match.play_until("the leadership has returned", || cluster.find_leader(&room.room_id) == Some(2));
 }

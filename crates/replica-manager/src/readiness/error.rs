@@ -58,7 +58,7 @@ impl fmt::Display for ReadinessBlocker {
                 write!(formatter, "the ended room {room_id} lacks a copy, and a client or the archive needs its frames")
             }
             Self::LeaderlessRoom(room_id) => {
-                write!(formatter, "room {room_id} has no leader; it is given up after 15 minutes")
+                write!(formatter, "room {room_id} has no leader")
             }
             Self::SilentMember(room_id, node_id) => write!(
                 formatter,
