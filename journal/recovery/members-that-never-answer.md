@@ -24,4 +24,8 @@
 
 **Cost.** A drain, or the removal of a thread, counts as one damaged disk for the rooms that still name it. Beside a second one they are lost, where they used to stay paused.
 
+**A regression, found by the next tester.** A server died, a deploy drained its room's other two, and the room moved on. The server then returned while the room's new servers were silent. Its stale replica counted the two drained ones as empty disks, and declared a live match lost. The players were refused for good.
+A drain takes along the tombstones that show a move, so a verdict that counts a drained server or a removed thread is now one that may be obsolete: it holds only once every other server has answered and the registry lists the room as lost.
+I first changed only the verdict of damaged disks. The test showed that a connected player's receipt gives another cause with the same effect. `a_single_log_whose_other_members_have_drained_may_be_of_a_room_that_has_moved` covers both.
+
 **Tests.** Both in `crates/server/tests/departed_members.rs`.

@@ -269,6 +269,10 @@ impl framelog_replication::Host for RoomHost<'_> {
         self.context.departed_nodes.contains_node(node_id)
     }
 
+    fn has_left(&self, node_id: NodeId) -> bool {
+        self.context.departed_nodes.has_node_left(node_id)
+    }
+
     fn get_logical_time(&self, member: &Member) -> u64 {
         self.context.transport.get_heartbeat_sequence(member)
     }

@@ -64,9 +64,14 @@ pub trait Host {
         false
     }
 
-    /// Returns whether an operator has declared the disk of `node_id` destroyed, and no new disk of it is known. The node
-    /// then counts as an answer without a log. A wrong `true` can lose committed entries.
+    /// Returns whether an operator has declared the disk of `node_id` destroyed, and no new disk of it is known, or
+    /// [`Self::has_left`] holds. The node then counts as an answer without a log. A wrong `true` can lose committed entries.
     fn is_forgotten(&self, _node_id: NodeId) -> bool {
+        false
+    }
+
+    /// Returns whether `node_id` has gone with a drain or with a lower thread count. Its rooms may have moved before.
+    fn has_left(&self, _node_id: NodeId) -> bool {
         false
     }
 

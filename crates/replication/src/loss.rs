@@ -11,7 +11,7 @@ pub enum LossCause {
     DamagedDisks,
     /// A receipt has proven a committed prefix that every member lacks.
     MissingPrefix,
-    /// A recovery needs a member that may have deleted the room's tombstone. The room may have ended or moved.
+    /// A recovery needs a member that may have deleted the room's tombstone, or has left with it. The room may have ended or moved.
     PossiblyDeleted,
 }
 

@@ -120,7 +120,10 @@ impl Cluster {
             true => Some((server_id, 0)),
             false => Some((server_id, self.find_running_thread_count(server_id)?)),
         });
-        DepartedNodes { thread_counts: counts.collect() }
+        let thread_counts = Vec::from_iter(counts);
+        let departed_ids = thread_counts.iter().filter(|(_, count)| *count == 0).map(|(server_id, _)| *server_id);
+        let forgotten_server_ids = departed_ids.filter(|server_id| self.is_server_forgotten(*server_id)).collect();
+        DepartedNodes { thread_counts, forgotten_server_ids }
     }
 
     /// Beside fewer than three servers, a drained one is probably restarting with a log that can still save a room.

@@ -110,6 +110,12 @@ impl Replica {
             self.state.floor = floor;
             self.write_state(host);
         }
+        // A node that has left has taken along any tombstone that shows a move.
+        let iter_node_ids = || self.get_members().map(|voter| voter.id.node_id).chain(self.iter_later_nodes());
+        let loss = loss.map(|loss| match iter_node_ids().any(|node_id| host.has_left(node_id)) {
+            true => Loss { cause: LossCause::PossiblyDeleted, ..loss },
+            false => loss,
+        });
         let candidate = self.get_candidate();
         (candidate.recoverability, candidate.loss) = (recoverability, loss);
     }

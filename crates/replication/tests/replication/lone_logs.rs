@@ -224,3 +224,23 @@ fn a_log_is_not_obsolete_if_the_other_members_never_received_the_room() {
     }
     simulation.wait_until_settled();
 }
+
+#[test]
+fn a_single_log_whose_other_members_have_drained_may_be_of_a_room_that_has_moved() {
+    for (have_left, is_player_connected, expected) in [
+        (false, false, LossCause::DamagedDisks),
+        (false, true, LossCause::MissingPrefix),
+        (true, false, LossCause::PossiblyDeleted),
+        (true, true, LossCause::PossiblyDeleted),
+    ] {
+        let mut simulation = Simulation::start(3);
+        simulation.play_frames(10);
+        simulation.is_player_connected = is_player_connected;
+        simulation.isolate(0);
+        simulation.run_for(1000);
+        simulation.world.update_node(0, |node| node.host.have_forgotten_nodes_left = have_left);
+        [1, 2].into_iter().for_each(|index| simulation.world.forget_node(0, index));
+        simulation.run_for(3000);
+        assert_eq!(simulation.get_replica(0).get_loss().map(|loss| loss.cause), Some(expected));
+    }
+}

@@ -75,6 +75,8 @@ pub struct TestHost {
     pub logical_time: u64,
     pub is_silent: [bool; MAX_NODE_COUNT],
     pub is_forgotten: [bool; MAX_NODE_COUNT],
+    /// Whether those nodes have left by a drain.
+    pub have_forgotten_nodes_left: bool,
     /// The newest boot of each node that the failure detector has noticed.
     pub known_boots: [u64; MAX_NODE_COUNT],
     pub round_trips_us: [u64; MAX_NODE_COUNT],
@@ -106,6 +108,7 @@ impl TestHost {
             logical_time: CREATION_TIME,
             is_silent: [false; MAX_NODE_COUNT],
             is_forgotten: [false; MAX_NODE_COUNT],
+            have_forgotten_nodes_left: false,
             known_boots: [1; MAX_NODE_COUNT],
             round_trips_us: [0; MAX_NODE_COUNT],
             has_link_queue: false,
@@ -182,6 +185,10 @@ impl Host for TestHost {
 
     fn is_disk_diverged(&self) -> bool {
         self.marker.is_diverged
+    }
+
+    fn has_left(&self, node_id: NodeId) -> bool {
+        self.have_forgotten_nodes_left && self.is_forgotten(node_id)
     }
 
     fn is_forgotten(&self, node_id: NodeId) -> bool {
