@@ -11,3 +11,6 @@ That alone failed the test if the follower died: the leader still hears the drai
 A server that has exited by then counts as an answer once three others run.
 
 **Test.** `a_room_that_was_created_during_a_drain_goes_on_with_that_node_after_another_fails` in `crates/node`.
+
+**A regression, found by the next tester.** "Any peer" was too wide. Beside a dead or departed fourth server, leaders always suspect one, so the draining node took every new room, and at 50 creations a second its drain never ended.
+The suspect must now be a member of the room in entry 0. `a_drain_beside_a_dead_server_ends_while_rooms_are_created` fails without that.

@@ -1,7 +1,7 @@
 //! The manager's interface to its node. It connects the components, each of which owns its state.
 
 use framelog_cluster::Cluster;
-use framelog_protocol::{Member, RoomId};
+use framelog_protocol::{Member, MemberId, RoomId};
 use framelog_replication::{Envelope, Replica};
 
 use crate::balance::Balance;
@@ -174,11 +174,15 @@ impl ReplicaManager {
 
     /// Returns whether this draining node ignores the leader of a room that it does not hold. On three servers every new room
     /// names it, and each replica that it took would prolong the drain. It still answers polls, and a leader that
-    /// suspects a peer: the room may need it for a majority.
+    /// suspects another member: the room may need it for a majority.
     pub fn is_refusing_replica(&self, now_us: u64, envelope: &Envelope) -> bool {
-        self.drain.is_announced(now_us)
-            && Replica::is_from_leader(envelope)
-            && !self.redundancy.has_reported_suspicion(envelope.sender.id)
+        if !self.drain.is_announced(now_us) || !Replica::is_from_leader(envelope) {
+            return false;
+        }
+        let node_ids = Replica::list_appended_nodes(envelope);
+        let may_be_member =
+            |suspect_id: MemberId| node_ids.as_ref().is_none_or(|ids| ids.contains(&suspect_id.node_id));
+        !self.redundancy.iter_suspects(envelope.sender.id).any(may_be_member)
     }
 
     pub fn is_drained(&self, view: NodeView, cluster: &Cluster) -> bool {

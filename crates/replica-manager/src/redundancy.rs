@@ -69,8 +69,12 @@ impl Redundancy {
         self.suspicions.keys().filter(|(reporter, suspect)| [*reporter, *suspect].contains(&member_id)).count()
     }
 
-    pub fn has_reported_suspicion(&self, member_id: MemberId) -> bool {
-        self.suspicions.keys().any(|(reporter_id, _)| *reporter_id == member_id)
+    /// Iterates over the peers that `member_id` has reported as suspected.
+    pub fn iter_suspects(&self, member_id: MemberId) -> impl Iterator<Item = MemberId> {
+        self.suspicions
+            .keys()
+            .filter(move |(reporter_id, _)| *reporter_id == member_id)
+            .map(|(_, suspect_id)| *suspect_id)
     }
 
     pub fn add_suspicion(&mut self, now_us: u64, reporter_id: MemberId, suspect_id: MemberId) {

@@ -122,3 +122,12 @@ fn servers_with_live_rooms_exit_once_all_drain_and_not_while_one_is_silent() {
         }
     }
 }
+
+#[test]
+fn a_drain_beside_a_dead_server_ends_while_rooms_are_created() {
+    let mut simulation = start_cluster(4, 200, &format!("{SMALL_ROOM}, match_length_s = 2"));
+    simulation.run_for_s(5);
+    simulation.execute_action(3, ServerAction::Kill);
+    simulation.run_for_s(10);
+    simulation.drain_server(1, 20);
+}
