@@ -12,7 +12,9 @@
 For the last one I first meant to count any quarantine as corruption. A quarantine stays for as long as one of its rooms is lost, so that disk would be outdated after every reboot. A flag file would need another write on a disk that may be full.
 The quarantine already has a copy of the newest valid segment, and an append always begins a new one, so comparing the two needs no new state. The registry's WAL deleted its quarantine before opening, and now does so afterwards.
 
-**Cost.** Two more syncs at each start. A kill between the replacement and the marker's write makes the next start unverified. A full disk keeps its identity, with a warning. A marker that is no proof does not expose a missing oldest segment.
+The next tester killed a start between the replacement and the marker's write, which a directory sync separated, and the disk was unverified. The marker is now written first, and the rename follows without a sync between them.
+
+**Cost.** Three more syncs at each start. A kill between those two system calls makes the next start unverified. A full disk keeps its identity, with a warning. A marker that is no proof does not expose a missing oldest segment.
 
 **Tests.** These three failed before the fix: `a_copy_of_a_marker_does_not_hide_the_loss_that_another_marker_shows`, `a_copy_of_a_marker_does_not_outdate_a_disk_that_has_since_released_batches` and `damage_is_reported_until_a_batch_is_appended`.
 `a_directory_that_is_restored_in_place_after_a_run_without_its_marker_needs_both_others` runs on real processes.

@@ -108,22 +108,33 @@ impl DataDirectory {
         self.file_system.get_disk_space(&self.path).with_context(describe_failure)
     }
 
-    /// Replaces `identity.toml`, and returns its old and new inode, and the birth time of `wal`, which no upgrade replaces.
-    /// So no marker from before this run matches the directory again, even if its files are restored in place.
-    pub fn claim_identity(&self) -> Result<DiskIdentity> {
-        let path = self.path.join("identity.toml");
-        let read_inode = || {
+    /// Replaces `identity.toml`, so that no marker from before this run matches the directory again, even if its files are
+    /// restored in place. `store_marker` gets its old and new inode, and the birth time of `wal`, which no upgrade replaces.
+    /// The rename follows that call at once, because a kill between the two leaves the disk unverified.
+    pub fn claim_identity<T>(&self, store_marker: impl FnOnce(DiskIdentity) -> T) -> Result<T> {
+        let (path, new_path) = (self.path.join("identity.toml"), self.path.join("identity.new"));
+        let read_inode = |path: &Path| {
             let metadata = path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
             anyhow::Ok(identify_inode(&metadata))
         };
-        let previous_inode = read_inode()?;
-        let bytes = read_file(&*self.file_system, &path);
+        let file_system = &*self.file_system;
         // A server must start on a full disk.
-        if let Err(error) = bytes.and_then(|bytes| write_file_atomically(&*self.file_system, &path, &bytes)) {
-            tracing::warn!(%error, "cannot replace {}", path.display());
+        let log_failure = |error: &io::Error| tracing::warn!(%error, "cannot replace {}", path.display());
+        let bytes = read_file(file_system, &path);
+        let is_copied = bytes
+            .and_then(|bytes| write_file_atomically(file_system, &new_path, &bytes))
+            .inspect_err(log_failure)
+            .is_ok();
+        let output = store_marker(DiskIdentity {
+            previous_inode: read_inode(&path)?,
+            inode: read_inode(if is_copied { &new_path } else { &path })?,
+            birth_time: self.get_wal_path().metadata().and_then(|wal| wal.created()).ok(),
+        });
+        if is_copied {
+            let result = file_system.rename_file(&new_path, &path);
+            _ = result.and_then(|()| file_system.sync_directory(&self.path)).inspect_err(log_failure);
         }
-        let birth_time = self.get_wal_path().metadata().and_then(|wal| wal.created()).ok();
-        Ok(DiskIdentity { previous_inode, inode: read_inode()?, birth_time })
+        Ok(output)
     }
 
     pub fn get_file_system(&self) -> Arc<dyn FileSystem> {
@@ -191,6 +202,16 @@ mod tests {
     use framelog_fs::RealFileSystem;
 
     use super::*;
+
+    #[test]
+    fn the_identity_is_replaced_only_after_the_marker_has_its_new_inode() {
+        let directory = tempfile::tempdir().unwrap();
+        let data_directory = DataDirectory::open(Arc::new(RealFileSystem), directory.path(), ServerId(7)).unwrap();
+        let read_inode = || identify_inode(&directory.path().join("identity.toml").metadata().unwrap());
+        let (identity, inode) = data_directory.claim_identity(|identity| (identity, read_inode())).unwrap();
+        assert_eq!((&identity.previous_inode, &identity.inode), (&inode, &read_inode()));
+        assert_ne!(identity.inode, inode);
+    }
 
     #[test]
     fn an_earlier_layout_version_is_raised_and_a_later_one_refused() {

@@ -181,10 +181,9 @@ fn replay_room_wal(
 
 /// Compares `logs` with the host's markers, and returns the proof for each.
 fn verify_disk(context: &ServerContext, logs: &[RestoredLog]) -> Result<(Option<SharedMarkerFile>, Vec<DiskProof>)> {
-    let disk_identity = context.data_directory.claim_identity()?;
-    let (marker_file, proofs) = match &context.marker_directory {
-        Some(directory) => {
-            let (marker_file, proofs) = directory.start_boot(logs, disk_identity);
+    let store_marker = |disk_identity| Some(context.marker_directory.as_ref()?.start_boot(logs, disk_identity));
+    let (marker_file, proofs) = match context.data_directory.claim_identity(store_marker)? {
+        Some((marker_file, proofs)) => {
             context
                 .disk_metrics
                 .has_marker
