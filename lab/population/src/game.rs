@@ -41,7 +41,7 @@ impl Game {
                 while let Some(request) = session.poll_request() {
                     match request {
                         Request::ConfirmFrame { frame, inputs, .. } => on_confirmed(frame, inputs, None),
-                        Request::ReportChecksum { frame, .. } => session.report_checksum(frame, frame.into()),
+                        Request::ReportChecksum { frame, .. } => session.report_checksum(frame, !u64::from(frame)),
                         Request::SerializeState { frame, .. } => {
                             let result = session.supply_snapshot(frame, &vec![frame as u8; *snapshot_bytes]);
                             result.expect("the state is requested and small");

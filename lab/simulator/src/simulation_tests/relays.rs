@@ -123,9 +123,13 @@ fn a_new_leader_does_not_restart_the_wait_for_the_zone_of_a_voter_without_a_link
     simulation.execute_action(1, ServerAction::Pause { freeze_monotonic_clock: false });
     simulation.run_until(simulation.now_us + 300_000);
     simulation.execute_action(1, ServerAction::Resume);
-    simulation.run_for_s(13);
-    let members =
-        simulation.servers[2].threads[0].node.get_rooms().flat_map(|(_, room)| room.get_replica().get_members());
+    simulation.run_for_s(11);
+    // New rooms still get one replica in each zone, and move within 2 s.
+    let room_ids = Vec::from_iter(simulation.servers[2].threads[0].node.get_rooms().map(|(room_id, _)| room_id));
+    assert!(!room_ids.is_empty());
+    simulation.run_for_s(2);
+    let rooms = simulation.servers[2].threads[0].node.get_rooms().filter(|(room_id, _)| room_ids.contains(room_id));
+    let members = rooms.flat_map(|(_, room)| room.get_replica().get_members());
     assert_eq!(
         members.filter(|member| member.id.node_id.server_id == ServerId(1)).count(),
         0,
