@@ -40,11 +40,14 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A rolling restart stalled WebTransport players](browsers/edge-webtransport-stalls-after-restart.md)
 - [A late request kept a connection without a token for 10 s](browsers/gateway-late-request-extends-timeout.md)
 - [Native players without UDP](browsers/native-websocket.md)
+- [Browsers closed working WebTransports to followers](browsers/working-webtransport-is-closed.md)
 
 ## clients
 
 - [Bevy: `Ended` came before `MatchSetup`](clients/bevy-ended-before-match-setup.md)
+- [Bevy: wrong references and parents after a rollback](clients/bevy-entities-after-a-rollback.md)
 - [A Bevy plugin on the snapshots of bevy_ggrs](clients/bevy-plugin.md)
+- [A player who relaunched in a pause stayed `CatchingUp`](clients/caught-up-withheld-in-a-pause.md)
 - [Bevy: the last frames never became final with sparse saving](clients/clients-bevy-last-frames-never-final.md)
 - [Bevy: `MatchSetup` saw the previous match's frame count](clients/clients-bevy-stale-frame-count.md)
 - [A game with a catch-up budget falls behind](clients/clients-budget-falls-behind.md)
@@ -75,11 +78,13 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Joining from a snapshot](clients/joining-from-a-snapshot.md)
 - [A game did not report its freeze, and jumped at the frame limit](clients/late-unsampled-cap-hides-freeze.md)
 - [`leave` gave up during a pause, and the outcome was lost](clients/leave-gives-up-in-a-pause.md)
+- [An outage in a backend's pause ended the session](clients/outage-in-a-pause-times-out.md)
 - [Presses arrive exactly once](clients/presses.md)
 - [Probing a region](clients/region-probe.md)
 - [Segments for large audiences, and seeks](clients/segments.md)
 - [A slow native loop reported its outcome too late](clients/slow-loop-reports-outcome-late.md)
 - [Clients that wait for good](clients/stuck-clients.md)
+- [A synctest refused every press after the 4,096th](clients/synctest-presses-overflow.md)
 
 ## failover
 
@@ -109,6 +114,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A player could not join through a voter that never got the room](failover/record-room-created-during-link-fault.md)
 - [A reordered burst looked like heavy loss, and a drain never ended](failover/reordering-is-not-loss.md)
 - [Repeated cuts came within 20 ms of the stall limit](failover/repeated-cuts-leave-no-margin.md)
+- [The wait for resends added to a frame's wait](failover/resend-wait-adds-to-a-wait.md)
 - [A machine with colocated players that loses most of its CPU time](failover/slow-colocated-machines.md)
 - [A leader with a slow disk and one lost link stalled its rooms](failover/slow-leader-with-a-lost-link.md)
 - [Servers that are slower than their peers](failover/slow-servers.md)
@@ -146,13 +152,19 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [After an outage, a distant player's checksums stayed too late to count](operations/clients-checksum-backlog-never-drains.md)
 - [What fleet simulations found](operations/deploys.md)
 - [A drain left a room with a voter that cannot store the prefix](operations/drain-keeps-a-failing-learner.md)
+- [A draining server ignored a room that named it](operations/draining-node-ignores-its-room.md)
+- [Drains exited with votes that the registry needed](operations/drains-exit-with-needed-votes.md)
 - [A drain ends with acknowledgements](operations/drains.md)
+- [A SIGTERM during the start was lost](operations/early-sigterm-is-lost.md)
+- [An expired intermediate certificate was not reported](operations/expired-intermediate-is-silent.md)
+- [One failed scrape fired alerts for old events](operations/failed-scrape-fires-old-alerts.md)
 - [`"--api-key KEY"` as one argument printed the key](operations/flag-and-key-in-one-argument.md)
 - [With `--io xdp`, a router failover stalled every player for up to 3 s](operations/fleet-xdp-stale-next-hop.md)
 - [The generated OpenAPI document](operations/generated-openapi.md)
 - [The Helm chart](operations/helm-chart.md)
 - [Accidents of the host](operations/host-accidents.md)
 - [Inputs that were silently misread](operations/inputs-that-were-ignored.md)
+- [An error in the file of named keys logged the secret](operations/keys-file-error-logs-secret.md)
 - [The limits that a server reads from its host](operations/limits-of-the-host.md)
 - [Namespaces](operations/namespaces.md)
 - [The container recipe formed no cluster behind NAT](operations/ops-container-recipe-forms-no-cluster.md)
@@ -204,10 +216,13 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [An upgrade from c8de75d that kills and wipes one zone at a time loses matches](operations/ops-upgrade-zone-wipe-loses-rooms.md)
 - [A zone's outage filled the other disks with third copies, and creation stopped](operations/ops-zone-outage-fills-disks.md)
 - [Seeds with empty disks formed a second cluster](operations/ops-zone-restart-splits-cluster.md)
+- [A cheaper passphrase invalidated the tokens of `54a09d53`](operations/passphrase-cost-invalidates-tokens.md)
 - [`/readyz` succeeded by a timeout](operations/readiness-by-timeout.md)
+- [A rotation in an overridden source left the retired secret valid](operations/rotation-in-an-overridden-source.md)
 - [Which signal may end a drain](operations/signals.md)
 - [systemd gave up on a server after five starts](operations/systemd-start-limit.md)
 - [A title with a token's syntax is a valid key](operations/title-line-is-a-key.md)
+- [Two draining servers beside one that stays waited for each other](operations/two-of-three-drain.md)
 - [A room that was never admitted blocks a drain](operations/unadmitted-room-blocks-drain.md)
 - [Each wait in drains and readiness](operations/waits-in-drains-and-readiness.md)
 - [What counts as a secret, and what a token tells about it](operations/what-counts-as-a-secret.md)
@@ -276,20 +291,27 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A long full stop discarded a room's best log](placement/placement-missed-expiry-discards-best-log.md)
 - [A second server's restart keeps a move from completing](placement/placement-restart-blocks-stable-move.md)
 - [Relaunches beside a hung disk delay a move, and a second death pauses the room](placement/relaunch-beside-a-hung-disk-delays-move.md)
+- [Requests across a broken link](placement/requests-across-a-broken-link.md)
 - [What a forgotten server means to its rooms](placement/rooms-and-forgotten-servers.md)
 - [A lobby with offline players takes 40 s to repair after a zone's loss](placement/rooms-lobby-repair-takes-40-s.md)
 - [Rooms on three servers that players cannot reach](placement/rooms-on-unproven-addresses.md)
+- [The cost of slow sends outlived them](placement/send-cost-never-recovers.md)
+- [Suggestions made an empty peer look full](placement/silent-peers-look-full.md)
+- [A stalled server is not a full one](placement/stalls-are-not-capacity.md)
 - [Servers that players cannot reach](placement/unreachable-servers.md)
 - [Waiting for a zone](placement/waiting-for-a-zone.md)
 
 ## recovery
 
 - [A disk that returns after a run on its copy](recovery/a-disk-returns-after-its-copy.md)
+- [An ended match ran again, because the deletion watermark had exceptions](recovery/admission-times.md)
 - [The availability that recovery without witnesses gives up](recovery/availability-given-up.md)
+- [A better log that could not lead vetoed two successors](recovery/better-log-vetoes-a-majority.md)
 - [A spectator waited for ever for a lost prefix](recovery/client-spectator-waits-for-lost-prefix.md)
 - [A committed entry is final](recovery/committed-is-final.md)
 - [A wiped disk has a log only once its readmission has committed](recovery/committed-readmission.md)
 - [Why the end takes two commits](recovery/confirmed-end.md)
+- [Damaged disks: what was closed, and what stays open](recovery/damaged-disks-that-stay-open.md)
 - [A marker in the host's memory](recovery/disk-marker.md)
 - [An epoch that one old disk hides](recovery/forgotten-epochs.md)
 - [Former members took a relaunched app as evidence that the room had not moved](recovery/former-members-trust-relaunched-apps.md)
@@ -297,10 +319,13 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [What no rule can close](recovery/indistinguishable-executions.md)
 - [One log, and two disks that know nothing of the room](recovery/lone-logs.md)
 - [A lost match ends explicitly](recovery/lost-rooms.md)
+- [The marker vouched for copies of itself and of its disk](recovery/marker-vouches-for-copies.md)
+- [A recovery waited for a removed thread or a drained server](recovery/members-that-never-answer.md)
 - [A receipt did not stop a restored voter in a match that had recovered before](recovery/memory-snapshot-after-a-recovery.md)
 - [A server that is restored from a memory snapshot](recovery/memory-snapshots.md)
 - [Objections to a short log](recovery/objections-to-a-short-log.md)
 - [Restarting with a disk that may be old](recovery/old-disks.md)
+- [Known damage counted as a log](recovery/outdated-verdict-is-forgotten.md)
 - [An objection could not be verified](recovery/receipts.md)
 - [The room API reported frames and seats that a recovery discarded](recovery/record-api-view-discarded-by-recovery.md)
 - [A recovery erased the frames of backfilled players](recovery/record-backfilled-player-loses-confirmed-frames.md)
@@ -348,10 +373,14 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [The wait for absent players starts again when two servers restart](recovery/recovery-wait-restarts.md)
 - [A recovery waits 21 s although every player answers](recovery/recovery-waits-for-connected-players.md)
 - [Recovery with markers, without witnesses](recovery/recovery-with-markers.md)
+- [Four faults in the fix of copied markers](recovery/restored-markers-and-directories.md)
 - [Resuming after a power loss of all servers](recovery/resuming-after-a-power-loss.md)
 - [Another thread of the same server counted as a second clock](recovery/second-clock-on-the-same-server.md)
 - [One watermark for everyone who is no witness](recovery/stable-prefix.md)
 - [A new leader renewed no lease if its first three spans were lost](recovery/takeover-report-lost-behind-a-gap.md)
+- [An empty disk counted as a log for a voter with an unknown boot](recovery/unknown-boot-counts-empty-disk.md)
+- [A deleted marker was silent, and an unopenable one stopped the start](recovery/unusable-markers.md)
+- [The upgrade discarded the markers, and did not bar the earlier release](recovery/upgrade-discards-markers.md)
 - [For 2 s after a long pause, no player was a current witness](recovery/witness-lease-after-a-long-pause.md)
 - [A witness lease could outlive a release](recovery/witness-lease-outlives-a-release.md)
 - [A witness lease did not expire while its device slept](recovery/witness-lease-stops-in-sleep.md)
@@ -408,23 +437,31 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A seed's replacement with a new id stays apart](registry/keys-replaced-seed-with-new-id.md)
 - [A key made a second room if one of its paused room's servers ran with an empty disk](registry/keys-second-room-beside-wiped-replica.md)
 - [A wiped seed merged two clusters](registry/keys-wiped-seed-merges-clusters.md)
+- [A kept volume brought deleted results back](registry/late-disk-restores-deleted-results.md)
 - [Founding a cluster once](registry/metadata-founding.md)
 - [The `raft` crate over datagrams](registry/metadata-raft-adapter.md)
 - [What the registry stores](registry/metadata-registry-state.md)
 - [The metadata group's voters are runs, and a recovery starts an epoch](registry/metadata-runs-and-epochs.md)
 - [A sweep trusts neither its member table nor its voters](registry/metadata-stale-sweeps.md)
 - [An old disk made old failures new](registry/old-disk-revives-crashed-members.md)
+- [A server that could send but not receive stayed healthy](registry/one-way-server-stays-healthy.md)
 - [Who is at a peer address](registry/peer-identity.md)
 - [Running the metadata group in the servers: links, readiness and drains](registry/readiness-by-survey.md)
+- [A rebuild deleted results that no reader could get](registry/rebuild-deletes-unread-results.md)
 - [A creation beside one lost link](registry/registry-behind-a-lost-link.md)
 - [A leader behind a small MTU, and a distant learner](registry/registry-behind-a-small-mtu.md)
+- [The registry answered through a relay that worked one way](registry/relay-that-works-one-way.md)
+- [A lost room that ran again lost its key](registry/revived-room-loses-key.md)
 - [Rooms without tokens in a rebuilt registry](registry/rooms-without-tokens-in-a-sweep.md)
 - [Two failed holders were awaited for 10 s, where 60 s are promised](registry/second-room-after-two-failures-and-an-empty-disk.md)
 - [Why a repeated request still made a second room](registry/second-rooms.md)
 - [A replaced seed and two new servers stay a second cluster if a seed name does not resolve](registry/seeds-edited-list-stays-split.md)
 - [A creation with a key is slow beside a sick server](registry/slow-creation-beside-a-sick-server.md)
+- [Two voters are left, one dies, and the third server returns](registry/two-voters-and-a-returning-third.md)
 - [Keys in the archive, and denials without a timer](registry/unconfirmed-nodes.md)
+- [An upgrade beside a dead seed ended every live match](registry/upgrade-beside-a-dead-seed.md)
 - [Seeds with empty disks and another seed list formed a second cluster](registry/wiped-seeds-with-edited-list-split-cluster.md)
+- [A room is withdrawn before it is discarded](registry/withdrawn-rooms.md)
 
 ## results
 
@@ -446,19 +483,27 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Rebuilding the archive](results/archive.md)
 - [Copies that count](results/copies-that-count.md)
 - [A server that was down for over an hour turned expired rooms into paused ones](results/deleted-room-returns-with-a-crashed-server.md)
+- [A 410 rested on a partial replay or a stale replica](results/evidence-for-a-loss.md)
 - [One start with a wrong wall clock set `has_gap` at the next full restart](results/feed-corrected-clock-false-gap.md)
 - [A wall clock that was set back hid a gap](results/feed-gap-after-clock-step.md)
 - [Restarts erased the evidence for `has_gap`](results/feed-gap-after-restarts.md)
 - [A result expired behind a partition without `has_gap`](results/feed-gap-behind-partition.md)
 - [A clock jump before a full restart set `has_gap`](results/feed-needless-gap-after-clock-jump.md)
 - [A cursor of c8de75d got no `has_gap` after the upgrade](results/feed-old-cursor-hides-gap.md)
+- [Two ways in which a finished match is still reported as lost](results/finished-matches-reported-lost.md)
+- [Servers that had left filled the lists of a record's holders](results/full-holder-lists.md)
+- [The key of a lost room gave 201](results/key-of-a-lost-room.md)
+- [A verdict after the last frame was dated at that frame](results/late-verdict-is-misdated.md)
 - [Match reports](results/match-reports.md)
 - [Results and replays in an object store](results/object-store.md)
+- [A pause was counted twice in the timeline](results/pause-counted-twice.md)
 - [The feed, the listing and lost rooms on the registry](results/registry-feed.md)
+- [One relaunch counted as several reconnects](results/relaunch-counts-several-reconnects.md)
 - [`framelog replay` reads a pipe or a device without a limit](results/replay-command-reads-streams-without-limit.md)
 - [Keeping three copies of a replay](results/replay-copies.md)
 - [One replay kept all servers unready](results/replay-without-a-copy-blocks-readiness.md)
 - [Telling the backend of every ended match](results/result-feed.md)
+- [A stall that ended with a change of leader was missing from the timeline](results/stall-missing-from-timeline.md)
 - [An ended room stayed listed with `state: null` for 10 minutes](results/stalled-room-stays-listed.md)
 - [A pack whose index could not be read was never deleted](results/unreadable-pack-index.md)
 - [Webhooks](results/webhooks.md)
@@ -527,10 +572,12 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A backfill discarded checksums that were not yet compared](seats/backfill-discards-checksums.md)
 - [What `agreed` means](seats/checksum-agreement.md)
 - [A result had a seat's last checksum, but not its outcome](seats/checksum-arrives-without-outcome.md)
+- [Checksums that differed equally in both halves counted as equal](seats/checksum-halves-cancel.md)
 - [A leave sent only the oldest 64 checksums](seats/clients-leave-sends-only-oldest-checksums.md)
 - [With a server down, leaves and kicks waited 20 s and the API gave 503](seats/closures-wait-with-a-server-down.md)
 - [Commands, seats and outcomes](seats/commands-and-seats.md)
 - [Dating contacts](seats/dating-contacts.md)
+- [`Desync` named a later frame until the match ended](seats/desync-names-later-frame.md)
 - [A comment after a comma became a key](seats/edge-commented-key-after-comma-is-valid.md)
 - [A finished flag outlives a backfill](seats/edge-finished-flag-outlives-backfill.md)
 - [A forged notice ended a join](seats/edge-forged-notice-ends-join.md)
@@ -543,10 +590,13 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [After the end, a fast clock refused a timely player](seats/fast-clock-shortens-window-after-the-end.md)
 - [A first join to an ended room got no answer](seats/first-join-at-an-isolated-replica.md)
 - [Frame times in the log](seats/frame-times-in-the-log.md)
+- [A player who left before the kick kept its outcome](seats/kick-after-a-departure.md)
 - [An older session won if the two sessions reached different replicas](seats/late-older-session-wins-through-other-relay.md)
 - [A late report of an earlier difference did not lower `desync.frame`](seats/late-report-keeps-later-desync-frame.md)
 - [After a stall of the servers, an older session superseded a newer one](seats/late-stall-lets-older-session-win.md)
+- [A player who left after the last frame was reported as silent](seats/leave-drops-last-checksum.md)
 - [Packets that reach only a paused server do not restart the window](seats/packets-to-a-paused-server-do-not-count.md)
+- [A command in a pause got 201 for a frame that never existed](seats/paused-command-in-no-frame.md)
 - [The reconnect window](seats/reconnect-window.md)
 - [Players who reached only a cut-off follower at the last frame lost their outcome](seats/record-cut-off-follower-loses-outcome.md)
 - [A disk stall at the last frame lost the outcome](seats/record-disk-stall-at-end-loses-outcome.md)
@@ -562,8 +612,10 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A stopped server clock made a relaunch lose to its dead predecessor](seats/record-stopped-clock-refuses-newest-session.md)
 - [A brief return did not count at restarted replicas](seats/record-suspended-app-return-not-counted.md)
 - [A referee's verdict, and the backend's pause](seats/referee-and-pause.md)
+- [A follower's restart failed admitted spectators](seats/restart-evicts-spectators.md)
 - [Restarts, or a failover directly after a crash, lost uncompared checksums](seats/restart-loses-uncompared-checksums.md)
 - [After a pause a delayed spectator still got frames early, and then stalled again](seats/results-spectator-early-then-stalls.md)
+- [A return at exactly 20 s is not safe](seats/return-at-20-seconds.md)
 - [A dead session supersedes its successor after a server's pause](seats/rooms-newer-session-refused-after-server-pause.md)
 - [A backfilled seat expired early at low tick rates](seats/seats-backfill-expires-early.md)
 - [After an outage of 3 s, the client dropped checksums that still counted](seats/seats-client-drops-timely-checksums.md)
@@ -599,6 +651,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [After 100 launches of a token, an older session superseded a newer one](seats/sessions-unordered-after-100-launches.md)
 - [An older session won against a newer one with a slow game loop](seats/slow-loop-lets-older-session-win.md)
 - [A slow room forgot a contact over two failovers](seats/slow-rooms-forget-contacts.md)
+- [At 1 and 2 Hz, a restart expired seats early](seats/slow-tick-seat-expires-early.md)
 - [A delayed spectator got frames early after a pause](seats/spectator-early-after-a-pause.md)
 - [A delayed spectator got a burst of frames early after a restart of all servers](seats/spectator-early-after-a-restart.md)
 - [A delayed spectator got a burst of frames early by forging acknowledgements](seats/spectator-forges-acknowledgements.md)
@@ -634,6 +687,9 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A server that restarted on a full disk never deleted its expired replays](storage/storage-restart-on-full-disk-frees-nothing.md)
 - [A server that restarted under the WAL reserve never finished verifying its history files](storage/storage-restart-under-reserve-never-ready.md)
 - [Slow syncs let history flushes starve catch-up and replays](storage/storage-slow-syncs-starve-catch-up-and-replays.md)
+- [The timers and bounded lists that delete, forget or conclude](storage/timers-and-bounded-lists.md)
+- [Two timers deleted the last logs of live matches](storage/timers-deleted-intact-logs.md)
+- [A drain exited on history files that nobody had read back](storage/unread-history-files.md)
 - [An old room that was archived from its log listed its seats as silent](storage/upgrade-old-log-lists-silent-seats.md)
 - [The upgrade brought back expired rooms of threads that were removed just before it](storage/upgrade-revives-rooms-of-just-removed-threads.md)
 - [The upgrade brought back expired rooms of threads that c8de75d had removed](storage/upgrade-revives-rooms-of-removed-threads.md)
@@ -650,6 +706,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Measuring what players feel](testing/clean-matches.md)
 - [What work costs in the simulator](testing/cost-model.md)
 - [A drain of all servers sometimes ended with status 0 on one](testing/drain-test-with-a-head-start.md)
+- [The fixture of `54a09d53`](testing/fixture-of-54a09d53.md)
 - [The test of a member's memory understates it](testing/heap-test-hides-growth.md)
 - [Hostile input](testing/hostile-input.md)
 - [The load generator on real sockets](testing/load-generator.md)
@@ -669,4 +726,5 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Bugs that the simulator found](testing/simulator-bugs.md)
 - [The simulator's design](testing/simulator.md)
 - [Seeds that reach the limits, the API and operations](testing/varied-seeds.md)
+- [Tests on real time that failed now and then](testing/wall-clock-tests.md)
 - [What to measure](testing/what-to-measure.md)
