@@ -113,24 +113,19 @@ impl DataDirectory {
     /// The rename follows that call at once, because a kill between the two leaves the disk unverified.
     pub fn claim_identity<T>(&self, store_marker: impl FnOnce(DiskIdentity) -> T) -> Result<T> {
         let (path, new_path) = (self.path.join("identity.toml"), self.path.join("identity.new"));
-        let read_inode = |path: &Path| {
-            let metadata = path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
-            anyhow::Ok(identify_inode(&metadata))
-        };
+        let metadata = path.metadata().with_context(|| format!("cannot read {}", path.display()))?;
         let file_system = &*self.file_system;
         // A server must start on a full disk.
         let log_failure = |error: &io::Error| tracing::warn!(%error, "cannot replace {}", path.display());
-        let bytes = read_file(file_system, &path);
-        let is_copied = bytes
-            .and_then(|bytes| write_file_atomically(file_system, &new_path, &bytes))
-            .inspect_err(log_failure)
-            .is_ok();
+        let copy =
+            read_file(file_system, &path).and_then(|bytes| write_file_atomically(file_system, &new_path, &bytes));
+        let new_metadata = copy.and_then(|()| new_path.metadata()).inspect_err(log_failure).ok();
         let output = store_marker(DiskIdentity {
-            previous_inode: read_inode(&path)?,
-            inode: read_inode(if is_copied { &new_path } else { &path })?,
+            previous_inode: identify_inode(&metadata),
+            inode: identify_inode(new_metadata.as_ref().unwrap_or(&metadata)),
             birth_time: self.get_wal_path().metadata().and_then(|wal| wal.created()).ok(),
         });
-        if is_copied {
+        if new_metadata.is_some() {
             let result = file_system.rename_file(&new_path, &path);
             _ = result.and_then(|()| file_system.sync_directory(&self.path)).inspect_err(log_failure);
         }
