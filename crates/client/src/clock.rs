@@ -45,6 +45,9 @@ const MAX_SLEW_BEHIND_US: i64 = 40_000;
 const MAX_SLEW_AHEAD_US: i64 = 300_000;
 /// A delay that exceeds the whole round trip by this much means that one of the two clocks stepped.
 const CLOCK_STEP_THRESHOLD_US: i64 = 10_000;
+/// A leader that shrinks its groups too early fills its queues again within this time. If its overload then ends, the
+/// groups do not change again, so the estimates are reset once more after this delay.
+const SECOND_RESET_DELAY_US: u64 = 2_000_000;
 
 /// A room that waits this long takes the inputs of a slow game until the ticks have shown its pace.
 const MAX_RENDER_INTERVAL_MS: u32 = 100;
@@ -116,6 +119,8 @@ pub(crate) struct TickClock {
     uplink_jitter_us: PercentileEstimate,
     downlink_jitter_us: PercentileEstimate,
     missed_run_margin_us: MissedRunMargin,
+    /// The room time at which the jitter estimates and `missed_run_margin_us` are reset again, after groups shrank.
+    second_reset_us: Option<u64>,
     render_pace: RenderPace,
     pace_probe_us: Option<u64>,
     pacer: TickPacer,
@@ -137,6 +142,7 @@ impl TickClock {
             uplink_jitter_us: PercentileEstimate::default(),
             downlink_jitter_us: PercentileEstimate::default(),
             missed_run_margin_us: MissedRunMargin::default(),
+            second_reset_us: None,
             render_pace: RenderPace::default(),
             pace_probe_us: None,
             pacer: TickPacer::default(),
@@ -166,7 +172,12 @@ impl TickClock {
 
     /// Takes in how many frames are due together, which is more than the room's setting while its leader is overloaded.
     pub fn set_frames_per_datagram(&mut self, frame_count: u32) {
-        if frame_count < std::mem::replace(&mut self.settings.frames_per_datagram, frame_count) {
+        let has_shrunk = frame_count < std::mem::replace(&mut self.settings.frames_per_datagram, frame_count);
+        let now_us = self.settings.get_frame_time_us(self.tick_count);
+        if has_shrunk {
+            self.second_reset_us = Some(now_us + SECOND_RESET_DELAY_US);
+        }
+        if has_shrunk || self.second_reset_us.take_if(|reset_us| *reset_us <= now_us).is_some() {
             // They have measured the leader's queues, and would take a minute to forget them.
             (self.uplink_jitter_us, self.downlink_jitter_us, self.missed_run_margin_us) = Default::default();
         }
@@ -315,5 +326,26 @@ impl TickClock {
             _ => (excess_lead_us * i64::from(tick_count).min(SLOWDOWN_DIVISOR) / SLOWDOWN_DIVISOR).min(max_slew_us),
         };
         tick_count
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn estimates_are_reset_once_more_after_the_groups_shrink() {
+        let settings = RoomSettings::new(4, 60, 8);
+        let mut clock = TickClock::new(settings, 30);
+        let initial_margin_us = clock.get_margin_us();
+        clock.set_frames_per_datagram(2);
+        clock.set_frames_per_datagram(1);
+
+        for (tick_count, is_reset_expected) in [(119, false), (120, true), (600, false)] {
+            clock.handle_missed_runs(5);
+            clock.tick_count = tick_count;
+            clock.set_frames_per_datagram(1);
+            assert_eq!(clock.get_margin_us() == initial_margin_us, is_reset_expected, "tick_count {tick_count}");
+        }
     }
 }
