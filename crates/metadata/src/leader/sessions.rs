@@ -22,6 +22,8 @@ struct Session {
     boot_id: BootId,
     report: Report,
     reported_us: u64,
+    /// When the first report of the current drain arrived.
+    draining_since_us: Option<u64>,
     is_ready: bool,
     is_vote_released: bool,
 }
@@ -57,10 +59,13 @@ impl Sessions {
         let previous = self.sessions.get(&server_id).filter(|session| session.boot_id == boot_id);
         let is_ready = report.is_ready || previous.is_some_and(|session| session.is_ready);
         let is_vote_released = previous.is_some_and(|session| session.is_vote_released);
+        let reported_us = context.now_us;
+        let draining_since_us =
+            report.is_draining.then(|| previous.and_then(|session| session.draining_since_us).unwrap_or(reported_us));
         let omitted_rows = report.omitted_members.iter().filter(|row| registry.members.must_await(row));
         let omitted_rows = Vec::from_iter(omitted_rows.copied());
         self.sessions
-            .insert(server_id, Session { boot_id, report, reported_us: context.now_us, is_ready, is_vote_released });
+            .insert(server_id, Session { boot_id, report, reported_us, draining_since_us, is_ready, is_vote_released });
 
         let info = MemberInfo { server_id, zone, disk_id, boot_id, state: MemberState::Running };
         let registered = registry.members.get_row(server_id).map(|row| row.info);
@@ -156,10 +161,13 @@ impl Sessions {
     }
 
     /// Returns whether draining servers may exit with their votes: the healthy voters are a majority, or no failed server
-    /// can return to make them one.
-    fn can_release_voters(&self, now_us: u64, replica: &Replica) -> bool {
+    /// can return to make them one. A server that has not reported since `since_us` may have failed.
+    fn can_release_voters(&self, now_us: u64, replica: &Replica, since_us: u64) -> bool {
         let (members, voters) = (&replica.state.registry.members, &replica.get_configuration().voters);
-        let find_report = |row: &MemberRow| self.find_session(now_us, row).map(|session| &session.report);
+        let find_report = |row: &MemberRow| {
+            let is_current = |session: &&Session| session.reported_us >= since_us || session.report.is_draining;
+            self.find_session(now_us, row).filter(is_current).map(|session| &session.report)
+        };
         let is_healthy = |voter: &&Peer| {
             let report = members.get_row(voter.server_id).and_then(find_report);
             report.is_some_and(|report| report.peer == **voter && !report.is_draining && !report.is_impaired)
@@ -186,7 +194,9 @@ impl Sessions {
         self.obstacles =
             verdicts.into_iter().filter_map(|(server_id, obstacle)| Some((server_id, obstacle?))).collect();
         self.has_starting_servers = false;
-        let can_release_voters = is_settled && self.can_release_voters(now_us, replica);
+        let find_drain_start = |voter: &Peer| self.sessions.get(&voter.server_id)?.draining_since_us;
+        let latest_drain_us = replica.get_configuration().voters.iter().filter_map(find_drain_start).max();
+        let can_release_voters = is_settled && self.can_release_voters(now_us, replica, latest_drain_us.unwrap_or(0));
         for (server_id, session) in &mut self.sessions {
             session.is_ready |= changed_server_ids.contains(server_id);
             let is_running = now_us < session.reported_us + SILENCE_TIMEOUT_US;

@@ -89,6 +89,25 @@ fn voters_that_drain_beside_dead_voters_wait_for_their_reboot() {
 }
 
 #[test]
+fn a_voter_that_drains_before_the_death_of_another_is_noticed_waits_for_its_reboot() {
+    for delay_ms in [50, 1000, 3000] {
+        let mut network = Network::new(6).with_servers(3);
+        let leader_id = network.call_node(0, |cluster, _, _| cluster.get_registry_status().unwrap().leader_id.unwrap());
+        let [leader_index, dead_index, draining_index] = [0, 1, 2].map(|offset| (leader_id.0 as usize + offset) % 3);
+        network.stop_node(dead_index);
+        network.run_for_ms(delay_ms);
+        begin_drains(&mut network, &[draining_index]);
+        assert_eq!(run_drains(&mut network, &[draining_index], 10_000), 1, "delay of {delay_ms} ms");
+        network.nodes[dead_index].host_memory = Default::default();
+        network.start_node(dead_index);
+        assert_eq!(run_drains(&mut network, &[draining_index], 10_000), 0, "delay of {delay_ms} ms");
+        network.add_server(2, 1);
+        network.run_for_ms(5000);
+        assert!(is_api_complete(&mut network, leader_index), "delay of {delay_ms} ms");
+    }
+}
+
+#[test]
 #[should_panic(expected = "two drains have completed, and the registry needs their votes")]
 fn known_issue_servers_that_are_added_after_a_scale_in_to_one_server_get_the_votes() {
     let mut network = Network::new(5).with_servers(3);
