@@ -11,7 +11,10 @@
 | **A sweep starts every retention again,** as it did for the rooms that it knew | Chosen |
 
 **Cost.** After a rebuild or the upgrade, results stay for up to one more retention. A pack can still hold results that the lost registry had closed, about 1/32 of a retention's worth, and those return after a restart and a rebuild.
-At the upgrade they do not: a result that had expired before the server started is reported without a retention. So a second start during a blocked import drops those whose retention has passed by then, as the earlier release would have. The next tester showed that on real processes: the feed had 0 of 12 results. It is open; storing the archive's clock at the first upgraded start would close it.
+At the upgrade they do not: a result that had expired before the first upgraded start is reported without a retention.
+
+My first version kept that start's time in memory, and I noted the restart as a limit. The next tester restarted the servers during a blocked import, and the feed had 0 of 12 results. The retention clock of that start is now in a file until the import.
+`a_sweep_after_an_upgrade_drops_only_the_results_that_had_expired_before_it` failed before that.
 
 **Tests.** `a_sweep_keeps_a_result_that_is_older_than_its_retention` failed before the fix. Two tests asserted the exact second at which an adopted result expires, and now assert that of the new rule:
 `an_expiry_from_before_an_outage_closes_no_adopted_result` and `a_key_of_a_live_and_an_ended_room_without_players_is_refused_until_it_has_expired_for_the_ended_one`.

@@ -210,6 +210,11 @@ impl Archive {
         Some((self.store.get_clock_ms().saturating_sub(end_ms).max(0) as u64).saturating_mul(1000))
     }
 
+    /// Returns the retention clock, which stands still while the node is stopped.
+    pub fn get_clock_ms(&self) -> i64 {
+        self.store.get_clock_ms()
+    }
+
     pub fn set_time(&mut self, now_us: u64) {
         self.store.set_time(now_us);
     }

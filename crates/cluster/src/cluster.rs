@@ -295,7 +295,10 @@ impl Cluster {
         self.state.sweep.earlier_cluster = EarlierCluster::open(file_system, directory)?;
         let earlier_cluster_id = self.state.sweep.earlier_cluster.as_ref().map(|cluster| cluster.cluster_id);
         self.state.membership.affiliation.set_earlier_cluster_id(earlier_cluster_id);
-        self.state.sweep.upgraded_us = earlier_cluster_id.map(|_| now_us);
+        let read_clock_ms = |cluster: &EarlierCluster| {
+            cluster.read_or_store_upgrade_clock_ms(file_system, self.state.archive.get_clock_ms())
+        };
+        self.state.sweep.upgrade_clock_ms = self.state.sweep.earlier_cluster.as_ref().map(read_clock_ms).transpose()?;
         let earlier_members = self.state.sweep.earlier_cluster.as_ref().map(|cluster| cluster.members.clone());
         self.state
             .membership

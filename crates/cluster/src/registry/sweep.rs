@@ -48,8 +48,8 @@ pub(crate) struct Sweep {
     progress: Option<Progress>,
     /// What the files of an earlier release say, until that is imported.
     pub earlier_cluster: Option<EarlierCluster>,
-    /// When the node has found those files.
-    pub upgraded_us: Option<u64>,
+    /// The retention clock when the first start found those files.
+    pub upgrade_clock_ms: Option<i64>,
     /// The replicas that were reported without a leader, and are reported again with one. Until then the registry may
     /// take them for leftovers, and they may not know that a player has joined.
     leaderless_room_ids: BTreeSet<RoomId>,
@@ -249,8 +249,11 @@ impl State {
         let (age_us, retention_s) = (self.archive.get_age_us(record_id)?, self.archive.get_retention_s(record_id)?);
         let age_s = (age_us / 1_000_000) as u32;
         // A sweep renews the retention, but a pack can still have results that the earlier release had expired.
-        let had_expired = |upgraded_us| age_us >= u64::from(retention_s) * 1_000_000 + (self.now_us - upgraded_us);
-        let retention_s = if self.sweep.upgraded_us.is_some_and(had_expired) { 0 } else { retention_s };
+        let had_expired = |upgrade_clock_ms: i64| {
+            let since_upgrade_ms = self.archive.get_clock_ms().saturating_sub(upgrade_clock_ms).max(0) as u64;
+            age_us / 1000 >= u64::from(retention_s) * 1000 + since_upgrade_ms
+        };
+        let retention_s = if self.sweep.upgrade_clock_ms.is_some_and(had_expired) { 0 } else { retention_s };
         // These tokens lead to the local node, which finds any replica that is left.
         let token_addresses = list_token_addresses(&[self.local.client_address], [&self.local]);
         // A result of version 1 has no origin.

@@ -1,9 +1,12 @@
-//! An operator's expiry of results.
+//! When results expire.
 
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
+use framelog_fs::write_file_atomically;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{FeedReader, create_rooms, list_rooms};
 use crate::harness::Network;
+use crate::registry::discard_logs;
 
 #[test]
 fn an_expiry_deletes_the_older_results_on_every_server_and_on_one_that_returns() {
@@ -26,6 +29,38 @@ fn an_expiry_deletes_the_older_results_on_every_server_and_on_one_that_returns()
     assert_eq!(response, ApiResponse::Error(ApiError::RoomNotFound));
 }
 
+/// The servers have no registry for over the retention, before or after their first start with an earlier release's file.
+#[test]
+fn a_sweep_after_an_upgrade_drops_only_the_results_that_had_expired_before_it() {
+    for is_outage_before_upgrade in [true, false] {
+        let mut network = Network::new(112);
+        network.config.replay_retention_s = 60;
+        let mut network = network.with_servers(3);
+        let room_ids = create_rooms(&mut network, 5, true);
+        network.run_for_ms(3000);
+        (0..3).for_each(|index| network.nodes[index].side = index);
+        network.run_for_ms(if is_outage_before_upgrade { 70_000 } else { 0 });
+        let members = Vec::from_iter(network.nodes.iter().map(|node| node.member));
+        let mut member_file = postcard::to_stdvec(&(1u8, members)).unwrap();
+        member_file.extend(xxh3_64(&member_file).to_le_bytes());
+        for index in 0..3 {
+            write_file_atomically(&network.nodes[index].disk, "/replays/members".as_ref(), &member_file).unwrap();
+            network.start_node(index);
+        }
+        network.run_for_ms(if is_outage_before_upgrade { 0 } else { 70_000 });
+        for index in 0..3 {
+            network.nodes[index].side = 0;
+            network.start_node(index);
+        }
+        network.run_for_ms(3000);
+        discard_logs(&mut network);
+        network.run_for_ms(3000);
+        let mut reader = FeedReader::default();
+        assert!(reader.read_pages(&mut network, 0, 10).is_complete);
+        assert_eq!(reader.take_sorted_room_ids(), if is_outage_before_upgrade { Vec::new() } else { room_ids });
+    }
+}
+
 #[test]
 #[should_panic(expected = "an expired result is served")]
 fn known_issue_a_result_that_expired_while_its_server_was_down_is_not_served_after_the_start() {
@@ -42,4 +77,18 @@ fn known_issue_a_result_that_expired_while_its_server_was_down_is_not_served_aft
         let response = network.call_api(0, ApiRequest::InspectRoom { room_id: room_ids[0] });
         assert!(!matches!(response, ApiResponse::Room(_)), "an expired result is served");
     }
+}
+
+#[test]
+#[should_panic(expected = "a result that is older than min_age_s stays")]
+fn known_issue_an_expiry_counts_an_outage_toward_the_age_of_a_result() {
+    let mut network = Network::new(113).with_servers(3);
+    create_rooms(&mut network, 1, true);
+    network.run_for_ms(2000);
+    (0..3).for_each(|index| network.stop_node(index));
+    network.run_for_ms(20_000);
+    (0..3).for_each(|index| network.start_node(index));
+    network.run_for_ms(3000);
+    assert_eq!(network.call_api(0, ApiRequest::ExpireResults { min_age_s: 15 }), ApiResponse::ResultsExpired);
+    assert!(list_rooms(&mut network, 0, None, 10).rooms.is_empty(), "a result that is older than min_age_s stays");
 }
