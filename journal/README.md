@@ -137,6 +137,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Longer waits](netcode/longer-waits.md)
 - [Loss recovery: selective repair, and repeats by measured loss](netcode/loss-recovery.md)
 - [Margin from missed inputs](netcode/margin-from-missed-inputs.md)
+- [The margin outlives an overload](netcode/margin-outlives-an-overload.md)
 - [A player's first 18 inputs were marked missed in a slow room with a low `max_wait_ms`](netcode/record-first-inputs-missed-at-low-tick-rate.md)
 - [Seed 12005530: four inputs in a row were missed at 1 Hz](netcode/seed-misses-four-inputs.md)
 - [Slow syncs freeze a mobile link with a short prediction window](netcode/slow-syncs-freeze-short-windows.md)
@@ -151,6 +152,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Drains through the API](operations/autoscaling.md)
 - [After an outage, a distant player's checksums stayed too late to count](operations/clients-checksum-backlog-never-drains.md)
 - [What fleet simulations found](operations/deploys.md)
+- [A drain just after a death exited with a needed vote](operations/drain-before-a-death-is-noticed.md)
 - [A drain left a room with a voter that cannot store the prefix](operations/drain-keeps-a-failing-learner.md)
 - [A draining server ignored a room that named it](operations/draining-node-ignores-its-room.md)
 - [Drains exited with votes that the registry needed](operations/drains-exit-with-needed-votes.md)
@@ -518,6 +520,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Five pages for users](reviews/manual.md)
 - [Leads from earlier seeds that did not repeat](reviews/old-leads-that-did-not-repeat.md)
 - [The independent promise check](reviews/promise-check.md)
+- [Promises and limits that the documents at `5a04d6c7` add to those of `54a09d53`](reviews/promises-added-since-54a09d53.md)
 - [What `402d2b3` does under the repaired checker](reviews/reference-402d2b3.md)
 - [A test of the registry on real processes](reviews/registry-test.md)
 - [An independent review of the log's rules](reviews/replication-review.md)

@@ -1,6 +1,6 @@
 # Two ways in which a finished match is still reported as lost
 
-**Found** by a tester on real processes. Both are open, and neither has had an attempt or a test yet.
+**Found** by a tester on real processes. Both are open, and neither has had an attempt yet. The first has an expected failure.
 
 **A stale disk in a sweep.** A server dies with live rooms. They finish elsewhere, their results expire, and the others lose their tombstones, by time or in a deploy with empty disks. The server then returns during an upgrade or a rebuild.
 A sweep adopts every replica without a leader as live, and its loss verdict follows: 5 to 7 of 12 finished matches gave 410 and entered `lost_rooms`. Without a sweep the registry knows that the ids are closed.

@@ -3,6 +3,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
+use framelog_cluster::ApiRequest;
 use framelog_fs::{FileSystem, MemoryFileSystem};
 use framelog_protocol::RoomId;
 use framelog_replication::Replica;
@@ -220,6 +221,28 @@ fn a_returning_server_discards_the_replicas_of_expired_rooms() {
     }
     simulation.start_server(2, DiskState::Intact);
     assert_restored_replicas_are_discarded(&mut simulation, &room_ids);
+}
+
+#[test]
+#[should_panic(expected = "finished matches are reported as lost")]
+fn known_issue_a_server_that_returns_in_a_rebuild_reports_no_expired_room_as_lost() {
+    let room_class = format!("{SMALL_ROOM}, match_length_s = 30, start_at_warmup = true");
+    let mut simulation = start_cluster_with_retention(3, 2, &room_class, 60);
+    simulation.run_for_s(3);
+    simulation.execute_action(2, ServerAction::Kill);
+    simulation.start_server(3, DiskState::Empty);
+    simulation.run_for_s(100);
+    for server in [0, 1, 3] {
+        simulation.restart_server(server, DiskState::Empty);
+        assert!(simulation.poll_readiness(server, 30));
+    }
+    let request = ApiRequest::RecoverRegistry { lost_server_ids: Vec::new(), discards_logs: true };
+    simulation.shards[0].send_backend_request(&simulation.network, simulation.now_us, 0, 1, request);
+    simulation.run_for_s(10);
+    simulation.start_server(2, DiskState::Intact);
+    simulation.run_for_s(40);
+    let lost_room_count = simulation.sum_metric(|metrics| metrics.cluster.lost_room_total as usize);
+    assert_eq!(lost_room_count, 0, "finished matches are reported as lost");
 }
 
 #[test]
