@@ -535,6 +535,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A review of the fixes after 5b17358, and what has no test](reviews/review-of-the-later-fixes.md)
 - [Review of the recovery with markers](reviews/review-of-the-marker-rules.md)
 - [Review of the metadata group](reviews/review-of-the-metadata-group.md)
+- [Review of the tests changed after `5a04d6c7`](reviews/review-of-the-tests-changed-after-5a04d6c7.md)
 - [New simulator seeds after the speed changes](reviews/seeds-after-the-speed-changes.md)
 - [28,000 untried seeds on 0.3.0](reviews/seeds-of-the-release.md)
 - [The checks that had been weakened](reviews/stall-check-excused-every-room.md)
@@ -710,6 +711,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [What work costs in the simulator](testing/cost-model.md)
 - [A drain of all servers sometimes ended with status 0 on one](testing/drain-test-with-a-head-start.md)
 - [The fixture of `54a09d53`](testing/fixture-of-54a09d53.md)
+- [Full CI runs since `5a04d6c7`](testing/full-ci-runs.md)
 - [The test of a member's memory understates it](testing/heap-test-hides-growth.md)
 - [Hostile input](testing/hostile-input.md)
 - [The load generator on real sockets](testing/load-generator.md)
