@@ -152,6 +152,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Drains through the API](operations/autoscaling.md)
 - [After an outage, a distant player's checksums stayed too late to count](operations/clients-checksum-backlog-never-drains.md)
 - [What fleet simulations found](operations/deploys.md)
+- [A drain after a crash during another drain exits with a needed vote](operations/drain-after-a-crash-during-a-drain.md)
 - [A drain just after a death exited with a needed vote](operations/drain-before-a-death-is-noticed.md)
 - [A drain left a room with a voter that cannot store the prefix](operations/drain-keeps-a-failing-learner.md)
 - [A draining server ignored a room that named it](operations/draining-node-ignores-its-room.md)

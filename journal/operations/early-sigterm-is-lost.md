@@ -8,3 +8,8 @@ The handlers were installed after the options had been read, which includes stre
 **Cost.** SIGTERM no longer ends a start that hangs on a file or a name lookup. SIGKILL does.
 
 **Test.** `a_sigterm_during_the_reading_of_the_options_drains_a_server_that_inherited_a_blocked_signal` holds the server at a FIFO, so it needs no timing. It failed before the fix.
+
+**The fix is incomplete.** The script that found the bug sends the signal 5 ms after the exec, and still shows it with a build of `d8fc7f4c` that has debug assertions: that build
+installed its handlers within 45 ms. The test above cannot see this window, because it holds the server later. A release build was not measured.
+We first blamed the machine's load, but the script fails on idle CPUs too. To do: register the handlers before the arguments are parsed, run the script
+on a release build, and list the remaining window in the known issues.

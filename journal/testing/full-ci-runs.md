@@ -15,3 +15,21 @@ The two failures of `5377e621` were deterministic, and both were faults of the p
 - `matches_go_on_with_twice_the_packets_that_the_links_carry`: [the margin outlives an overload](../netcode/margin-outlives-an-overload.md).
 
 **Wrong guess:** that a run beside eight busy builds would give an early verdict. It gave none, so the first verdict came an hour later than planned.
+
+## Repeats on `d8fc7f4c`
+
+Each ran through `.ci/slow-tests`, on four CPUs of its own. Unlike in CI, the build had no debug information, and up to eight tests or scripts ran on the other CPUs.
+
+| Test | Passed |
+|---|---|
+| `timed_promise_cases_of_shard_2_pass` | 12 of 12, as three series of four at once |
+| `timed_a_room_leaves_a_slow_server_once_and_stays_if_all_are_slow` | 10 of 10 |
+| `no_fault_of_one_server_stalls_a_distant_client_for_over_300_ms` | 10 of 10 |
+| `ten_minutes_into_a_match_both_are_live_within_1500_ms` | 1 of 1, besides both full runs |
+| `a_death_and_a_restart_among_15000_ended_rooms_do_not_stall_live_matches` | **9 of 10**, then 3 of 3 in the search for the cause |
+
+**That failure is open, and can fail CI.** In the sixth run, creating and ending the 15,000 rooms took 48 s. The test's setup allows 45 s, and the other runs took
+about 25 to 35 s, judged by their totals. The servers' logs were not kept. It is the one test here that uses the real disk, so we guessed at another writer. But a run beside a loop that
+wrote and synced 64 MB passed in its usual time. A long wait in the product is not ruled out. To do: print the slowest call of the setup, and repeat it until it fails.
+
+The 16 scripts for lost data that take under three minutes each held once on this build, without their controls.

@@ -19,7 +19,20 @@ There is one disk, and running the 27 timed tests one after another would take o
 | ext4 on a loop device in that `tmpfs` | Not built. Its syncs are nearly free too. |
 
 The archive's three timed tests keep the real disk, because they also check reads and writes. The simulations no longer run on the CPUs of `long-timed`.
-A single extra sync on an event loop is invisible at 1 ms, as it was on the idle disk. No sync has been planted yet to see which test fails.
+A single extra sync on an event loop is invisible at 1 ms, as it was on the idle disk.
+
+## Planted faults
+
+One temporary build, in which an environment variable selects the fault. One run each. Without a fault, the same build passes these tests.
+
+| Fault | Test | It fails with |
+|---|---|---|
+| A stall in the server | The slow server | One server reports slowness while all three are stopped alike |
+| No server is ever found slow | The slow server | A timeout while waiting for the move |
+| Every server is found slow | The slow server | All three report slowness |
+| Extra syncs | The three of `restarts.rs`, on the private `tmpfs` | 1.54 and 1.63 s against 1 s, and 2.39 s against 2 s |
+
+The patch was not kept, so the stall's length and the number of syncs are not on record. The last row shows that syncs cost time there, but not how few are noticed.
 
 ## The slow server on virtual time
 
@@ -32,3 +45,4 @@ My first replacement dropped the count of moves on real processes altogether, an
 
 `a_new_leader_does_not_restart_the_wait_for_the_zone_of_a_voter_without_a_link` began to fail after a change of admission. I expected a late move. But all its rooms had moved after 21 s, and the one that it counted was created 24 s after the cut, and moved within 2 s.
 The test now counts the rooms that are at least 2 s old, at the same time as before. It still fails if a new leader restarts the wait.
+A reviewer accepted it by reading. Nothing asserts that such a room is left at the check, as nothing did before.
