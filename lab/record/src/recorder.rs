@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use slab::Slab;
 
 use crate::event_file::EventWriter;
-use crate::series::{Interval, push_merged};
+use crate::series::Interval;
 use crate::stream::{RoomChecker, StreamContext};
 use crate::summary::RoomSummary;
 use crate::{BackendEvent, ClientEvent, ClientInfo, CreationReply, RoomInfo, ShardRecord};
@@ -164,7 +164,14 @@ impl Recorder {
             self.harness_stalls.push(stall);
         }
         if lateness_us >= MIN_HARNESS_DELAY_US {
-            push_merged(&mut self.harness_delays, Interval::new(now_us.saturating_sub(lateness_us), now_us));
+            // Merged delays would turn a small, constant lateness into one long delay.
+            let delay = Interval::new(now_us.saturating_sub(lateness_us), now_us);
+            match self.harness_delays.last_mut() {
+                Some(last) if last.end_us / MIN_HARNESS_DELAY_US == now_us / MIN_HARNESS_DELAY_US => {
+                    *last = std::cmp::max_by_key(*last, delay, |delay| delay.get_duration_us());
+                }
+                _ => self.harness_delays.push(delay),
+            }
         }
         if self.context.measured_time.contains(now_us) {
             self.context.totals.tick_lateness_us.record(lateness_us);

@@ -26,7 +26,7 @@ pub struct ShardRecord {
     pub(crate) profiles: Vec<(String, ProfileSamples)>,
     /// The times in which the load generator itself did not run.
     pub(crate) harness_stalls: Vec<Interval>,
-    /// The times in which it ran its games late enough to freeze them.
+    /// The delays of the ticks that ran late enough to freeze a game, by their end. Each is the longest of its 12 ms.
     pub(crate) harness_delays: Vec<Interval>,
 }
 

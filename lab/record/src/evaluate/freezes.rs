@@ -183,11 +183,17 @@ impl<'a> FreezeMeter<'a> {
             |run: Interval| Some(run.intersect(measured_time)).filter(|_| run.overlaps(measured_time));
         for run in player.freezes.iter_runs(period_us).filter_map(select_measured) {
             let tick_count = run.get_duration_us().div_ceil(period_us);
-            let excess_count = self.measure_excess_us(client_index, run) / period_us;
-            if excess_count < tick_count {
-                let counts = causes.entry(FreezeCause::Reference).or_default();
-                counts.freeze_count += u64::from(excess_count == 0);
-                counts.frozen_tick_count += tick_count - excess_count;
+            let unexplained_count = self.measure_excess_us(client_index, run) / period_us;
+            let excess_count = unexplained_count.saturating_sub(self.finder.count_generator_ticks(run));
+            for (cause, count, remaining_count) in [
+                (FreezeCause::Reference, tick_count, unexplained_count),
+                (FreezeCause::LoadGenerator, unexplained_count, excess_count),
+            ] {
+                if remaining_count < count {
+                    let counts = causes.entry(cause).or_default();
+                    counts.freeze_count += u64::from(remaining_count == 0);
+                    counts.frozen_tick_count += count - remaining_count;
+                }
             }
             if excess_count == 0 {
                 continue;
@@ -196,7 +202,7 @@ impl<'a> FreezeMeter<'a> {
             let counts = causes.entry(cause).or_default();
             counts.freeze_count += 1;
             counts.frozen_tick_count += excess_count;
-            if let Some(descriptions) = descriptions.as_mut().filter(|_| cause.is_excess()) {
+            if let Some(descriptions) = descriptions.as_mut() {
                 let (label, time) = (self.room.get_label(Some(player.info.role)), Seconds(run.start_us));
                 let delay_ms = duration_us / 1000;
                 let description = format!("{label}: {excess_count} ticks at {time}, after {delay_ms} ms of {cause}");
@@ -204,8 +210,12 @@ impl<'a> FreezeMeter<'a> {
             }
         }
         for run in player.misses.iter_runs(period_us).filter_map(select_measured) {
-            let counts = causes.entry(self.finder.find_miss_cause(client_index, run).cause).or_default();
-            counts.missed_tick_count += run.get_duration_us().div_ceil(period_us);
+            let tick_count = run.get_duration_us().div_ceil(period_us);
+            let cause = match tick_count <= self.finder.count_generator_ticks(run) {
+                true => FreezeCause::LoadGenerator,
+                false => self.finder.find_miss_cause(client_index, run).cause,
+            };
+            causes.entry(cause).or_default().missed_tick_count += tick_count;
         }
         causes
     }

@@ -130,6 +130,18 @@ fn a_late_load_generator_is_named_and_spoils_no_match() {
 }
 
 #[test]
+fn a_load_generator_excuses_no_more_of_a_freeze_than_its_greatest_lateness() {
+    let report = create_stalled_run(STALL_START_US, Script::default()).check_with(|mut recorder, _| {
+        let times_us = (STALL_START_US - SECOND_US..STALL_START_US + SECOND_US).step_by(1000);
+        times_us.for_each(|now_us| recorder.record_tick_lateness(now_us, 30_000));
+        recorder
+    });
+    assert_eq!(list_freeze_counts(&report.freezes.all_links), [(FreezeCause::Unknown, 4)], "{report}");
+    assert_eq!(report.freezes.all_links.causes[&FreezeCause::LoadGenerator].frozen_tick_count, 4 * 2);
+    assert_eq!(report.metrics.get("clean_match_share"), Some(0.5));
+}
+
+#[test]
 fn a_link_is_the_cause_unless_it_freezes_the_reference_too() {
     for (spike_ms, expected_cause, expected_share) in
         [(90.0, FreezeCause::OwnLink, 0.5), (190.0, FreezeCause::Reference, 1.0)]

@@ -21,7 +21,7 @@ const SETTLING_US: u64 = 1_000_000;
 pub enum FreezeCause {
     /// The reference sequencer froze too.
     Reference,
-    /// The load generator ran the game late.
+    /// The load generator ran the game at least this late.
     LoadGenerator,
     Unknown,
     /// The prediction window was not full: the game's clock ran slowly, to follow a later schedule or a faster link.
@@ -114,6 +114,11 @@ impl<'a> CauseFinder<'a> {
         Self { timeline, harness_delays, room, reference, window_us, server_delays }
     }
 
+    /// Returns how many ticks of a freeze or of a run of missed inputs the load generator's greatest lateness explains.
+    pub fn count_generator_ticks(&self, run: Interval) -> u64 {
+        get_longest_overlap_us(self.harness_delays, run.widen(self.window_us, 0)).div_ceil(self.room.get_period_us())
+    }
+
     /// The frames that a frozen game lacks were sampled up to a prediction window before the freeze.
     pub fn find_freeze_cause(&self, client_index: usize, run: Interval) -> Delay {
         let time = run.widen(self.window_us, 0);
@@ -126,7 +131,7 @@ impl<'a> CauseFinder<'a> {
             });
         let delay = self.select_longest_delay(client_index, time, other_player_delays);
         let mut blocked_runs = self.room.clients[client_index].blocked_ticks.iter_runs(self.room.get_period_us());
-        if delay.cause == FreezeCause::LoadGenerator || blocked_runs.any(|blocked_run| blocked_run.overlaps(run)) {
+        if blocked_runs.any(|blocked_run| blocked_run.overlaps(run)) {
             delay
         } else {
             Delay { duration_us: run.get_duration_us(), cause: FreezeCause::TimeSync }
@@ -141,9 +146,6 @@ impl<'a> CauseFinder<'a> {
     /// A delay of less than a tick explains nothing. A circumstance without a duration counts as one tick.
     fn select_longest_delay(&self, client_index: usize, time: Interval, others: impl Iterator<Item = Delay>) -> Delay {
         let (player, period_us) = (&self.room.clients[client_index], self.room.get_period_us());
-        if let duration_us @ 1.. = get_longest_overlap_us(self.harness_delays, time) {
-            return Delay { duration_us, cause: FreezeCause::LoadGenerator };
-        }
         let link_delays = self.reference[client_index].link_delays.iter();
         let own_link_us = link_delays.map(|delays| get_longest_overlap_us(delays, time)).sum();
         let has_rebound = player.rebinds.iter().any(|rebind| time.widen(self.window_us, 0).contains(rebind.time_us));
