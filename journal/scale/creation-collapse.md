@@ -1,6 +1,6 @@
 # Creation collapses at 21,400 rooms a second
 
-**An open bug, found after the code of 0.3.0 was frozen.** One run of `scenarios/machines/region.toml` as it is, on 250 machines of 8 cores: real processes of `98abb052`, with the players on their server's machine.
+**[Back-pressure](creation-back-pressure.md) has since been added.** One run of `scenarios/machines/region.toml` as it is, on 250 machines of 8 cores: real processes of `98abb052`, with the players on their server's machine.
 Its ramp-up requests 150,000 rooms with keys in 7 s. [The other full-size runs](where-the-time-goes.md#the-full-size-again) took 21 s for that.
 
 | | |

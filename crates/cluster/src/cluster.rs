@@ -327,7 +327,7 @@ impl State {
             return Err(UnavailableReason::DuplicateServerId.into());
         }
         // The requests that wait for a registry without a leader must not keep an operator from recovering it.
-        if self.operations.len()
+        if self.operations.len() + context.outbox.creation_queue.get_request_count()
             >= if request.is_operator_command() { MAX_OPERATION_COUNT } else { MAX_OPERATION_COUNT / 2 }
         {
             return Err(UnavailableReason::TooManyRequests.into());
@@ -349,7 +349,8 @@ impl State {
                 let (latency_us, view) = (self.commit_latency_us, self.membership.get_view());
                 let creation =
                     RoomCreation::new(self.now_us, request_id, creation, leader_preference, latency_us, view);
-                self.start_operation_in_namespace(context, creation, registry_namespace);
+                context.outbox.creation_queue.add_request(self.now_us, (creation, registry_namespace));
+                self.start_queued_creations(context);
                 return Ok(());
             }
             ApiRequest::ListServers | ApiRequest::SetDrain { .. } => {

@@ -10,6 +10,7 @@ mod cluster;
 mod config;
 mod copysets;
 mod cpu_load;
+mod creation_queue;
 mod creation_request;
 mod departed_nodes;
 mod directory;

@@ -11,11 +11,13 @@ use framelog_protocol::{
 use serde::{Deserialize, Serialize};
 
 use crate::copysets::CopysetMessage;
+use crate::creation_queue::CreationQueue;
 use crate::directory::MAX_HOLDER_COUNT;
 use crate::duplicate_id::DuplicateIdMessage;
 use crate::fragments::{IncompleteMessages, MessageFragment, split_message};
 use crate::lost_rooms::{LossVerdict, PartialReplay};
 use crate::membership::MembershipMessage;
+use crate::operation::RoomCreation;
 use crate::placement::Placement;
 use crate::publisher::PublicationMessage;
 use crate::registry::{RegistryLink, RegistryMessage};
@@ -175,6 +177,8 @@ pub(crate) struct Outbox {
     pub loopback: VecDeque<Message>,
     pub routes: Routes,
     pub registry: RegistryLink,
+    /// Each request with the namespace of its calls to the registry.
+    pub creation_queue: CreationQueue<(RoomCreation, Option<framelog_metadata::Namespace>)>,
     pub incomplete_messages: IncompleteMessages,
     pub sent_total: u64,
 }

@@ -11,6 +11,7 @@ use crate::admission::is_reserve_in_use;
 use crate::archive_link::PendingReads;
 use crate::audit::Audit;
 use crate::copysets::Copysets;
+use crate::creation_queue::WindowInputs;
 use crate::directory::Directory;
 use crate::duplicate_id::DuplicateIdGuard;
 use crate::local_room_index::{DueWork, LocalRoomIndex};
@@ -25,7 +26,7 @@ use crate::publisher::Publisher;
 use crate::registry::{ClosedRooms, RegistryTransport, Sweep};
 use crate::result_checks::ResultChecks;
 use crate::room_batches::RecentRemovals;
-use crate::{ApiError, ApiResponse, ClusterConfig, NodeLoad, PlacementHost};
+use crate::{ApiError, ApiResponse, ClusterConfig, NodeLoad, PlacementHost, UnavailableReason};
 
 const MAINTENANCE_INTERVAL_US: u64 = 50_000;
 /// While the node reports slowly. Each change of the member list costs a pass over it, so this also batches those.
@@ -280,6 +281,28 @@ impl State {
         self.poll_operation(context, operation_id);
     }
 
+    pub fn get_window_inputs(&self, context: &Context) -> WindowInputs {
+        // A room's commit takes the same round trips and syncs as a registration, on other servers.
+        let base_latency_us = self.commit_latency_us.max(2 * context.round_trip_us);
+        WindowInputs { base_latency_us, node_count: self.membership.get_view().iter_alive().len() }
+    }
+
+    /// Refuses the queued creations that have waited too long, and starts those that the window allows.
+    pub fn start_queued_creations(&mut self, context: &mut Context) {
+        while let Some((creation, _)) = context.outbox.creation_queue.pop_refused_request(context.now_us) {
+            self.refused_room_total += 1;
+            self.api_responses
+                .push_back((creation.request_id, ApiResponse::Error(UnavailableReason::TooManyRequests.into())));
+        }
+        let inputs = self.get_window_inputs(context);
+        while let Some((mut creation, namespace)) =
+            context.outbox.creation_queue.pop_admitted_request(context.now_us, inputs)
+        {
+            creation.started_us = context.now_us;
+            self.start_operation_in_namespace(context, creation, namespace);
+        }
+    }
+
     pub fn poll_operation(&mut self, context: &mut Context, operation_id: u64) {
         let Some((round, operation)) = self.operations.get_mut(&operation_id) else { return };
         let view = self.membership.get_view();
@@ -364,6 +387,7 @@ impl State {
                 round.retransmit_requests(context, self.membership.get_view());
             }
         }
+        self.start_queued_creations(context);
         self.maintain_local_rooms(context);
         self.send_publications(context);
         self.advance_sweep(context);

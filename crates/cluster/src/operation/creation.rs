@@ -12,6 +12,8 @@ use crate::view::{Shard, View, hash_member_id, mix_bits};
 use crate::{ApiError, ApiResponse, CreatedRoom, SeatToken, UnavailableReason};
 
 const TIMEOUT_US: u64 = 3_500_000;
+/// The registry's error names the missing servers, so it comes before the operation's own timeout.
+pub(crate) const REGISTRY_TIMEOUT_US: u64 = TIMEOUT_US - STRAGGLER_TIMEOUT_US;
 /// How long a creation waits for a node that has just started to learn of the others.
 const JOIN_TIMEOUT_US: u64 = 1_000_000;
 /// How long a first leader may take to commit entry 0, besides two round trips, before another placement is tried too.
@@ -38,10 +40,12 @@ enum RegistryStep {
 }
 
 pub(crate) struct RoomCreation {
-    request_id: u64,
+    pub request_id: u64,
     creation: Creation,
     leader_preference: Option<LeaderPreference>,
-    started_us: u64,
+    /// When the request has left the [`CreationQueue`](crate::creation_queue::CreationQueue).
+    pub started_us: u64,
+    arrival_us: u64,
     /// The node's recent time from an order to its commit, and that time of this request's room.
     usual_commit_latency_us: u64,
     commit_latency_us: Option<u64>,
@@ -103,6 +107,7 @@ impl RoomCreation {
             creation,
             leader_preference,
             started_us: now_us,
+            arrival_us: now_us,
             usual_commit_latency_us,
             commit_latency_us: None,
             registry_step: RegistryStep::Idle,
@@ -133,8 +138,8 @@ impl RoomCreation {
             _ => RegistryRequest::BeginCreation { key_hash: get_key_hash(&self.creation) },
         };
         self.registry_retry_us = None;
-        // The registry's error names the missing servers, so it comes before the operation's own timeout.
-        round.ask_registry(context, request, self.started_us + TIMEOUT_US - STRAGGLER_TIMEOUT_US);
+        round.ask_registry(context, request, self.arrival_us + REGISTRY_TIMEOUT_US);
+        context.outbox.creation_queue.record_call(context.now_us, round.registry_call.0);
     }
 
     fn request_room_id(&mut self, round: &mut Round, context: &mut Context) {
@@ -151,7 +156,7 @@ impl RoomCreation {
             }
             _ => false,
         };
-        if is_transient && context.now_us + NEXT_PLACEMENT_DELAY_US < self.started_us + TIMEOUT_US {
+        if is_transient && context.now_us + NEXT_PLACEMENT_DELAY_US < self.arrival_us + TIMEOUT_US {
             self.registry_retry_us = Some(context.now_us + STRAGGLER_TIMEOUT_US);
             return None;
         }
@@ -389,7 +394,7 @@ impl Operation for RoomCreation {
         }
         let mut decision =
             round.take_registry_result().and_then(|result| self.handle_registry_result(round, context, result));
-        if decision.is_none() && context.now_us >= self.started_us + TIMEOUT_US {
+        if decision.is_none() && context.now_us >= self.arrival_us + TIMEOUT_US {
             decision = Some(Err(UnavailableReason::Timeout.into()));
         } else if decision.is_none() && !matches!(self.registry_step, RegistryStep::Registering { .. }) {
             decision = self.advance_placement(round, context, view);

@@ -15,7 +15,7 @@ mod servers;
 mod status;
 
 pub(crate) use control::ControlRequest;
-pub(crate) use creation::RoomCreation;
+pub(crate) use creation::{REGISTRY_TIMEOUT_US, RoomCreation};
 pub(crate) use expiry::ExpiryRequest;
 use framelog_metadata::{RequestError, RequestResult};
 use framelog_protocol::{Member, RoomId};

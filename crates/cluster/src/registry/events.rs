@@ -63,10 +63,13 @@ impl State {
             Requester::ResultCheck => self.handle_check_result(context, result),
             Requester::Loss(room_id) => self.handle_loss_result(room_id, result),
             Requester::Operation(operation_id) => {
+                let inputs = self.get_window_inputs(context);
+                context.outbox.creation_queue.record_result(context.now_us, call_id, &result, inputs);
                 if let Some((round, _)) = self.operations.get_mut(&operation_id) {
                     round.handle_registry_result(context.now_us, call_id, result);
                     self.poll_operation(context, operation_id);
                 }
+                self.start_queued_creations(context);
             }
         }
     }

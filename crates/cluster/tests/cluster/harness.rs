@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use framelog_cluster::{
     ApiError, ApiRequest, ApiResponse, Cluster, ClusterConfig, ClusterMetrics, CreatedRoom, Host, InlineRegistry,
-    LocalRoom, LossVerdict, MAX_MESSAGE_BYTES, PlacementHost, StuckReplica,
+    LocalRoom, LossVerdict, MAX_MESSAGE_BYTES, PlacementHost, RegistryCommand, StuckReplica,
 };
 use framelog_file_queue::{ChunkStream, FileQueue};
 use framelog_fs::{MemoryFileSystem, UnreservedSpace};
@@ -112,9 +112,32 @@ pub struct TestNode {
     /// The node runs no timer and reads nothing until it has paid [`Network::message_cost_us`] for its messages so far.
     busy_until_us: u64,
     unread_messages: VecDeque<SentMessage>,
+    /// The registry handles no command until it has paid [`Network::registry_byte_cost_ns`] for its datagrams so far.
+    registry_busy_until_us: u64,
+    unread_commands: Vec<(u16, RegistryCommand)>,
 }
 
 impl TestNode {
+    /// Queues `commands`. Unless the registry is busy, it returns all queued ones, as its thread reads them.
+    fn delay_registry_commands(
+        &mut self,
+        now_us: u64,
+        commands: Vec<(u16, RegistryCommand)>,
+        byte_cost_ns: u64,
+    ) -> Vec<(u16, RegistryCommand)> {
+        self.unread_commands.extend(commands);
+        if self.registry_busy_until_us >= now_us {
+            return Vec::new();
+        }
+        let count_bytes = |(_, command): &(u16, RegistryCommand)| match command {
+            RegistryCommand::Datagram { datagram, .. } => datagram.len() as u64,
+            _ => 0,
+        };
+        let cost_us = self.unread_commands.iter().map(count_bytes).sum::<u64>() * byte_cost_ns / 1000;
+        self.registry_busy_until_us = self.registry_busy_until_us.max(now_us - STEP_US) + cost_us;
+        std::mem::take(&mut self.unread_commands)
+    }
+
     pub fn list_packs(&self) -> Vec<PathBuf> {
         let paths = self.disk.list_files().into_iter().map(|(path, _)| path);
         paths.filter(|path| path.extension().is_some_and(|extension| extension == "pack")).collect()
@@ -260,6 +283,8 @@ pub struct Network {
     pub max_step_cost: usize,
     /// The time for which each message occupies its sender, and then its receiver.
     pub message_cost_us: u64,
+    /// The time for which each byte of a datagram occupies the registry that receives it.
+    pub registry_byte_cost_ns: u64,
     /// Each with its time of arrival.
     delayed_messages: VecDeque<(u64, SentMessage)>,
     /// The pairs of sender and receiver between which all messages are lost.
@@ -288,6 +313,7 @@ impl Network {
             delay_us: 0,
             max_step_cost: usize::MAX,
             message_cost_us: 0,
+            registry_byte_cost_ns: 0,
             delayed_messages: VecDeque::new(),
             blocked_links: BTreeSet::new(),
             slowest_sender_index: None,
@@ -331,6 +357,8 @@ impl Network {
                 max_message_bytes: usize::MAX,
                 busy_until_us: 0,
                 unread_messages: VecDeque::new(),
+                registry_busy_until_us: 0,
+                unread_commands: Vec::new(),
             });
         }
         (first_index..self.nodes.len()).for_each(|index| self.start_node(index));
@@ -379,6 +407,9 @@ impl Network {
             for (thread_index, node) in (0..).zip(&mut self.nodes[thread_indices]) {
                 let node_commands = node.cluster.iter_mut().flat_map(Cluster::take_registry_commands);
                 commands.extend(node_commands.map(|command| (thread_index, command)));
+            }
+            if self.registry_byte_cost_ns > 0 {
+                commands = self.nodes[index].delay_registry_commands(self.now_us, commands, self.registry_byte_cost_ns);
             }
             let TestNode { registry, host_memory, has_hung_disk, .. } = &mut self.nodes[index];
             let memory = (!*has_hung_disk).then_some(host_memory);

@@ -3,6 +3,7 @@
 mod answers;
 mod archive_copies;
 mod creation_latency;
+mod creation_overload;
 mod denials;
 mod handover;
 mod harness;

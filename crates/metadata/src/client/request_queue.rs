@@ -14,6 +14,9 @@ use crate::timing::{RETRY_INTERVAL_US, get_backoff_us};
 const MAX_INFLIGHT_COUNT: usize = 1024;
 /// The share of that window for requests without a deadline, of which a sweep or an outage queues thousands on every server.
 const MAX_BACKGROUND_INFLIGHT_COUNT: usize = 128;
+/// With this many other requests in flight, an answer that follows a repeat has probably waited in a queue, and was not lost.
+/// Without those samples, a latency above the timeout would go unmeasured, and every request would be sent several times.
+const MIN_QUEUED_COUNT: usize = 3;
 /// Stands for no deadline.
 const NEVER_US: u64 = u64::MAX;
 
@@ -21,6 +24,8 @@ struct PendingRequest {
     request: Request,
     deadline_us: u64,
     attempt_count: u32,
+    /// The time of the first attempt with the current leader.
+    first_sent_us: u64,
 }
 
 #[derive(Default)]
@@ -36,7 +41,7 @@ pub(crate) struct RequestQueue {
 impl RequestQueue {
     pub fn add_request(&mut self, request_id: RequestId, request: Request, deadline_us: Option<u64>) {
         let deadline_us = deadline_us.unwrap_or(NEVER_US);
-        self.pending.insert(request_id, PendingRequest { request, deadline_us, attempt_count: 0 });
+        self.pending.insert(request_id, PendingRequest { request, deadline_us, attempt_count: 0, first_sent_us: 0 });
         self.unsent.insert((deadline_us, request_id));
     }
 
@@ -49,10 +54,9 @@ impl RequestQueue {
     ) -> Option<Request> {
         let pending = self.pending.remove(&request_id)?;
         self.unsent.remove(&(pending.deadline_us, request_id));
-        if let Some(sent_us) =
-            self.inflight.remove(&request_id).filter(|_| pending.attempt_count == 1 && result.is_ok())
-        {
-            self.smoothed_latency_us = (7 * self.smoothed_latency_us + context.now_us - sent_us) / 8;
+        let is_sample = self.inflight.remove(&request_id).is_some() && result.is_ok();
+        if is_sample && (pending.attempt_count == 1 || self.inflight.len() >= MIN_QUEUED_COUNT) {
+            self.smoothed_latency_us = (7 * self.smoothed_latency_us + context.now_us - pending.first_sent_us) / 8;
         }
         context.outputs.push(Output::Response { request_id, result });
         Some(pending.request)
@@ -113,6 +117,9 @@ impl RequestQueue {
             self.unsent.pop_first();
             self.inflight.insert(request_id, context.now_us);
             let pending = self.pending.get_mut(&request_id).expect("an unsent request is pending");
+            if pending.attempt_count == 0 {
+                pending.first_sent_us = context.now_us;
+            }
             pending.attempt_count += 1;
             requests.push((request_id, pending.request.clone()));
         }
