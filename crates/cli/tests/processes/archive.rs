@@ -101,11 +101,13 @@ fn end_room(api: &Api, index: usize, room_id: &str) {
 
 fn create_ended_rooms(cluster: &LocalCluster, room_count: usize) -> Vec<EndedRoom> {
     let api = &Api::new(cluster);
-    map_in_parallel(room_count, |index| {
-        let room_id = create_room(api, index, json!({"seat_count": 2, "tick_hz": 60, "input_bytes": 4})).room_id;
-        end_room(api, index, &room_id);
-        fetch_ended_room(api, index, &room_id)
-    })
+    map_in_parallel(room_count, |index| create_ended_room(api, index))
+}
+
+fn create_ended_room(api: &Api, index: usize) -> EndedRoom {
+    let room_id = create_room(api, index, json!({"seat_count": 2, "tick_hz": 60, "input_bytes": 4})).room_id;
+    end_room(api, index, &room_id);
+    fetch_ended_room(api, index, &room_id)
 }
 
 fn assert_served(cluster: &LocalCluster, indices: &[usize], rooms: &[EndedRoom]) {
@@ -300,9 +302,11 @@ fn long_matches_end_without_stalling_an_event_loop() {
 fn a_death_and_a_restart_among_15000_ended_rooms_do_not_stall_live_matches() {
     let mut cluster = start_servers(3);
     let start = Instant::now();
-    create_ended_rooms(&cluster, 15_000);
-    assert!(start.elapsed() < Duration::from_secs(45), "the first rooms would be retired before the fault");
     let api = &Api::new(&cluster);
+    // Each room takes several syncs in a row, so with fewer callers the disk's latency would set the pace.
+    map_in_parallel(4, |_| map_in_parallel(15_000 / 4, |index| create_ended_room(api, index)));
+    println!("the rooms were created and ended in {:?}", start.elapsed());
+    assert!(start.elapsed() < Duration::from_secs(45), "the first rooms would be retired before the fault");
     let mut matches = map_in_parallel(20, |index| Match::start(api, index, [4, 60, 8]));
     std::thread::scope(|scope| {
         matches.iter_mut().for_each(|live_match| drop(scope.spawn(|| live_match.play_for(Duration::from_secs(20)))));
