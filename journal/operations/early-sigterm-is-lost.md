@@ -9,7 +9,10 @@ The handlers were installed after the options had been read, which includes stre
 
 **Test.** `a_sigterm_during_the_reading_of_the_options_drains_a_server_that_inherited_a_blocked_signal` holds the server at a FIFO, so it needs no timing. It failed before the fix.
 
-**The fix is incomplete.** The script that found the bug sends the signal 5 ms after the exec, and still shows it with a build of `d8fc7f4c` that has debug assertions: that build
+**That fix was incomplete.** The script that found the bug sends the signal 5 ms after the exec, and still showed it with a build of `d8fc7f4c` that has debug assertions: that build
 installed its handlers within 45 ms. The test above cannot see this window, because it holds the server later. A release build was not measured.
-We first blamed the machine's load, but the script fails on idle CPUs too. To do: register the handlers before the arguments are parsed, run the script
-on a release build, and list the remaining window in the known issues.
+We first blamed the machine's load, but the script fails on idle CPUs too.
+
+**Second fix.** The parser builds the whole command line twice, before any handler existed. `main` now blocks all signals first if the command is `serve`, which is one system call, and Linux keeps a blocked signal pending for process 1 too.
+The script holds with and without its control, on a build with debug assertions. `a_sigterm_stays_pending_while_the_arguments_of_a_server_are_parsed` holds the parser at a full socket, and failed before.
+What remains is the time of the dynamic loader, before any of our code runs.

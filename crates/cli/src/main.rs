@@ -30,8 +30,16 @@ struct CommandLine {
     command: commands::Command,
 }
 
+fn run_command_line() -> anyhow::Result<ExitCode> {
+    // Parsing takes milliseconds, in which process 1 of a container would lose a SIGTERM.
+    if std::env::args_os().nth(1).is_some_and(|name| name == "serve") {
+        framelog_server::ServerSignals::block_until_registered()?;
+    }
+    commands::execute_command(command_line::parse_arguments::<CommandLine>().command)
+}
+
 fn main() -> ExitCode {
-    commands::execute_command(command_line::parse_arguments::<CommandLine>().command).unwrap_or_else(|error| {
+    run_command_line().unwrap_or_else(|error| {
         framelog_server::print_error_line(&format!("error: {error:#}"));
         ExitCode::from(ERROR_EXIT_STATUS)
     })

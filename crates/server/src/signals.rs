@@ -22,6 +22,11 @@ pub struct ServerSignals {
 }
 
 impl ServerSignals {
+    /// Keeps all signals pending until [`Self::register`]. It takes one system call, so it can precede all other work.
+    pub fn block_until_registered() -> io::Result<()> {
+        Ok(SigSet::all().thread_block()?)
+    }
+
     /// Call it before the options are read. Without a handler, a signal kills a server without a drain, or is discarded
     /// if the server is process 1 of a container.
     pub fn register() -> io::Result<Self> {

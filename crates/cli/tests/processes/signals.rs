@@ -2,17 +2,19 @@
 
 use std::fs::File;
 use std::io::Write;
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
 use std::process::Command;
 use std::thread::sleep;
 use std::time::Duration;
 
 use framelog_runner::ChildProcess;
-use rustix::process::Signal;
+use rustix::process::{Pid, Signal, kill_process};
 use rustix::pty::{OpenptFlags, grantpt, openpt, ptsname, unlockpt};
 
 use crate::directory::build_room_request;
 use crate::hosts::Hosts;
-use crate::support::wait_until;
+use crate::support::{PROGRAM, wait_until};
 
 const SEED_HOSTS: [u8; 3] = [1, 2, 3];
 /// A server that stops exits within this time.
@@ -69,6 +71,23 @@ fn a_sigterm_during_the_reading_of_the_options_drains_a_server_that_inherited_a_
         wait_until("the server exits", || server.poll_exit().is_some());
         assert_eq!(server.poll_exit().unwrap().code(), Some(0), "{mask_arguments:?}: {}", hosts.read_log(4));
     }
+}
+
+#[test]
+fn a_sigterm_stays_pending_while_the_arguments_of_a_server_are_parsed() {
+    // The parser prints the help, and so waits for this full socket.
+    let (mut reader, mut writer) = UnixStream::pair().unwrap();
+    writer.set_nonblocking(true).unwrap();
+    while writer.write(&[0; 4096]).is_ok() {}
+    writer.set_nonblocking(false).unwrap();
+    let mut child = Command::new(PROGRAM).args(["serve", "--help"]).stdout(OwnedFd::from(writer)).spawn().unwrap();
+    wait_until("the process writes to its standard output", || {
+        let system_call = std::fs::read_to_string(format!("/proc/{}/syscall", child.id())).unwrap();
+        system_call.split(' ').nth(1) == Some("0x1")
+    });
+    kill_process(Pid::from_child(&child), Signal::TERM).unwrap();
+    std::io::copy(&mut reader, &mut std::io::sink()).unwrap();
+    assert_eq!(child.wait().unwrap().code(), Some(0));
 }
 
 #[test]
