@@ -52,8 +52,16 @@ impl FileSystem for RealFileSystem {
         let status = rustix::fs::statvfs(path)?;
         let [available_bytes, total_bytes] =
             [status.f_bavail, status.f_blocks].map(|block_count| block_count.saturating_mul(status.f_frsize));
-        Ok(DiskSpace::from_reported(available_bytes, total_bytes).limit_by_inodes(status.f_favail, status.f_files))
+        let space = DiskSpace::from_reported(available_bytes, total_bytes);
+        Ok(space.limit_by_inodes(status.f_favail, find_inode_limit(path, status.f_favail, status.f_files)))
     }
+}
+
+/// Returns `inode_count`, or 0 if it is no limit. A file system that allocates inodes on demand can report the existing
+/// ones as all, and only the creation of a file in `directory` tells that from a full one.
+fn find_inode_limit(directory: &Path, free_inode_count: u64, inode_count: u64) -> u64 {
+    let is_unlimited = free_inode_count == 0 && inode_count > 0 && tempfile::tempfile_in(directory).is_ok();
+    if is_unlimited { 0 } else { inode_count }
 }
 
 #[derive(Debug)]
@@ -122,5 +130,19 @@ impl File for RealFile {
                 rustix::fs::Advice::WillNeed,
             );
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn inodes_are_unlimited_if_none_is_free_and_a_file_can_be_created() {
+        let directory = tempfile::tempdir().unwrap();
+        assert_eq!(find_inode_limit(directory.path(), 0, 5000), 0);
+        assert_eq!(find_inode_limit(directory.path(), 1, 5000), 5000);
+        assert_eq!(find_inode_limit(&directory.path().join("missing"), 0, 5000), 5000);
+        assert_eq!(fs::read_dir(directory.path()).unwrap().count(), 0);
     }
 }

@@ -185,6 +185,27 @@ fn a_disk_with_few_free_inodes_causes_the_warning_of_a_full_one() {
 }
 
 #[test]
+#[ignore = "needs strace"]
+fn a_file_system_that_allocates_inodes_on_demand_is_not_full() {
+    let hosts = Hosts::new();
+    let data_directory = hosts.directory.path().canonicalize().unwrap().join("1");
+    std::fs::create_dir(&data_directory).unwrap();
+    // The first fields of `struct statfs`: 100 GiB of free blocks, and 5,000 inodes of which none is free.
+    let fields: [u64; 7] = [0x6573_5546, 4096, 100 << 18, 100 << 18, 100 << 18, 5000, 0];
+    let reply =
+        String::from_iter(fields.iter().flat_map(|field| field.to_ne_bytes()).map(|byte| format!("{byte:02x}")));
+    let injection = format!("inject=statfs:poke_exit=@arg2={reply}");
+    let mut wrapper = Vec::from_iter("strace -D -f --seccomp-bpf -qq -o /dev/null -e trace=statfs -e".split(' '));
+    wrapper.extend([&*injection, "-P", data_directory.to_str().unwrap()]);
+    let _server = start_wrapped_server(&hosts, 1, &wrapper);
+    let expected = format!("framelog_disk_size_bytes {}", 100_u64 << 30);
+    wait_until("the disk is measured", || {
+        hosts.get_client(1).fetch_metrics().is_ok_and(|text| text.contains(&expected))
+    });
+    assert_eq!(hosts.read_metric(1, "framelog_disk_available_bytes"), (100_u64 << 30) as f64);
+}
+
+#[test]
 fn the_api_and_the_gateway_have_the_largest_backlog() {
     let cluster =
         LocalCluster::start(ClusterOptions { has_gateways: true, ..ClusterOptions::new(PROGRAM, 3) }).unwrap();
