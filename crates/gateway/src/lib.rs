@@ -25,7 +25,7 @@ use framelog_protocol::GatewayPorts;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use tokio::net::TcpListener;
 use tokio::runtime::Runtime;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Semaphore, watch};
 use tokio::task::AbortHandle;
 use wtransport::quinn::{Endpoint, TokioRuntime};
 
@@ -37,6 +37,8 @@ pub use crate::stateless_reset::StatelessResetKey;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a stop waits for the packets that close the QUIC connections to be sent.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(100);
+/// How long a stop then waits for the threads, which hold the sockets and may get little CPU time.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const CERTIFICATE_RELOAD_INTERVAL: Duration = Duration::from_secs(3600);
 /// File descriptors that the gateway leaves to the WALs, the replays and the API.
 const RESERVED_FILE_COUNT: u64 = 2048;
@@ -82,7 +84,7 @@ impl SharedState {
     }
 }
 
-/// A running gateway. On drop it closes its connections, which blocks for at most 100 ms.
+/// A running gateway. On drop it closes its connections, and blocks until its address can be bound again.
 #[derive(Debug)]
 pub struct Gateway {
     runtime: Option<Runtime>,
@@ -94,7 +96,7 @@ pub struct Gateway {
 struct Listeners {
     endpoint: Endpoint,
     web_socket_task: AbortHandle,
-    reload_request: Arc<Notify>,
+    certificate_files: watch::Sender<Option<CertificateFiles>>,
 }
 
 impl Gateway {
@@ -113,9 +115,9 @@ impl Gateway {
         Ok(gateway)
     }
 
-    /// Makes the gateway read its certificate files now, if it has any.
-    pub fn request_certificate_reload(&self) {
-        self.listeners.iter().for_each(|listeners| listeners.reload_request.notify_one());
+    /// Makes a gateway that was started with certificate files read `files` now, and from now on.
+    pub fn request_certificate_reload(&self, files: &CertificateFiles) {
+        self.listeners.iter().for_each(|listeners| _ = listeners.certificate_files.send(Some(files.clone())));
     }
 
     pub fn get_local_address(&self) -> SocketAddr {
@@ -136,7 +138,8 @@ impl Drop for Gateway {
             });
             _ = receiver.recv_timeout(CLOSE_TIMEOUT);
         }
-        runtime.shutdown_background();
+        // Tokio refuses to wait on a thread that runs tasks.
+        std::thread::scope(|scope| _ = scope.spawn(|| runtime.shutdown_timeout(SHUTDOWN_TIMEOUT)));
     }
 }
 
@@ -174,17 +177,13 @@ async fn start_listeners(config: GatewayConfig) -> Result<Listeners> {
         connection_permits: Arc::new(Semaphore::new(max_connection_count)),
     });
     let web_socket_task = tokio::spawn(web_socket::accept_connections(listener, state.clone())).abort_handle();
-    let reload_request = Arc::new(Notify::new());
-    let listeners = Listeners { endpoint: endpoint.clone(), web_socket_task, reload_request: reload_request.clone() };
+    let (certificate_files, mut current_files) = watch::channel(state.config.certificate_files.clone());
+    let listeners = Listeners { endpoint: endpoint.clone(), web_socket_task, certificate_files };
     tokio::spawn(web_transport::accept_connections(endpoint.clone(), state.clone()));
     tokio::spawn(async move {
-        loop {
-            let is_requested =
-                tokio::time::timeout(CERTIFICATE_RELOAD_INTERVAL, reload_request.notified()).await.is_ok();
-            if is_requested && state.config.certificate_files.is_none() {
-                continue;
-            }
-            if let Err(error) = reload_credentials(&endpoint, &state).await {
+        while !matches!(tokio::time::timeout(CERTIFICATE_RELOAD_INTERVAL, current_files.changed()).await, Ok(Err(_))) {
+            let files = current_files.borrow().clone();
+            if let Err(error) = reload_credentials(&endpoint, &state, files.as_ref()).await {
                 tracing::warn!("the gateway keeps its previous certificate: {error:#}");
             }
         }
@@ -193,8 +192,8 @@ async fn start_listeners(config: GatewayConfig) -> Result<Listeners> {
 }
 
 /// Picks up renewed files, or replaces the self-signed certificate, which browsers accept for only two weeks.
-async fn reload_credentials(endpoint: &Endpoint, state: &SharedState) -> Result<()> {
-    let credentials = Credentials::load(state.config.certificate_files.as_ref()).await?;
+async fn reload_credentials(endpoint: &Endpoint, state: &SharedState, files: Option<&CertificateFiles>) -> Result<()> {
+    let credentials = Credentials::load(files).await?;
     endpoint.set_server_config(Some(web_transport::build_config(endpoint.local_addr()?, &credentials)));
     *state.credentials.write().expect("no holder of the lock panics") = Arc::new(credentials);
     Ok(())

@@ -1,7 +1,8 @@
-//! The secrets, the API keys and the API's certificate, which a running server can read again.
+//! The secrets, the API keys and the certificates, which a running server can read again.
 
 use std::convert::Infallible;
 use std::fmt;
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
@@ -22,6 +23,8 @@ pub struct Credentials {
     pub(crate) key_ring: KeyRing,
     pub(crate) api_keys: Vec<ApiKey>,
     pub(crate) api_certificate: Option<LoadedCertificate>,
+    /// The gateway reads them itself, also every hour.
+    pub(crate) gateway_certificate_files: Option<CertificateFiles>,
 }
 
 impl Credentials {
@@ -52,19 +55,37 @@ impl Credentials {
             !api_keys.iter().any(|key| secrets.contains(&key.secret)),
             "--api-key must differ from --cluster-secret, as must each named key, because API callers could otherwise act as servers"
         );
-        let certificate_path = options.api_certificate_file.or(file.api_certificate_file);
-        let api_certificate = match (certificate_path, options.api_private_key_file.or(file.api_private_key_file)) {
-            (Some(certificate_path), Some(private_key_path)) => {
-                Some(LoadedCertificate::read(&CertificateFiles { certificate_path, private_key_path })?)
-            }
-            (None, None) => None,
-            _ => bail!("--api-certificate-file and --api-private-key-file must be given together"),
-        };
+        let api_certificate_files = pair_certificate_files(
+            "api",
+            options.api_certificate_file.or(file.api_certificate_file),
+            options.api_private_key_file.or(file.api_private_key_file),
+        )?;
+        let api_certificate = api_certificate_files.as_ref().map(LoadedCertificate::read).transpose()?;
+        let gateway_certificate_files = pair_certificate_files(
+            "gateway",
+            options.gateway_certificate_file.or(file.gateway_certificate_file),
+            options.gateway_private_key_file.or(file.gateway_private_key_file),
+        )?;
         let cluster_secrets = Vec::from_iter(secrets.iter().map(Secret::stretch_passphrase));
         // Releases up to 0.2 did not stretch, and their tokens and receipts stay valid.
         let unstretched = secrets.iter().filter(|secret| !cluster_secrets.contains(secret));
         let key_ring = KeyRing::new(cluster_secrets.iter().chain(unstretched).map(Secret::get_text))?;
-        Ok(Self { cluster_secrets, key_ring, api_keys, api_certificate })
+        Ok(Self { cluster_secrets, key_ring, api_keys, api_certificate, gateway_certificate_files })
+    }
+}
+
+/// Returns the files of the two options whose names begin with `prefix`.
+pub(crate) fn pair_certificate_files(
+    prefix: &str,
+    certificate_path: Option<PathBuf>,
+    private_key_path: Option<PathBuf>,
+) -> Result<Option<CertificateFiles>> {
+    match (certificate_path, private_key_path) {
+        (Some(certificate_path), Some(private_key_path)) => {
+            Ok(Some(CertificateFiles { certificate_path, private_key_path }))
+        }
+        (None, None) => Ok(None),
+        _ => bail!("--{prefix}-certificate-file and --{prefix}-private-key-file must be given together"),
     }
 }
 
@@ -116,6 +137,11 @@ impl CredentialStore {
                 new.api_certificate.is_some() == old.api_certificate.is_some(),
                 "--api-certificate-file can be added or removed only by a restart"
             );
+            ensure!(
+                new.gateway_certificate_files.is_some() == old.gateway_certificate_files.is_some(),
+                "--gateway-certificate-file can be added or removed only by a restart"
+            );
+            new.gateway_certificate_files.as_ref().map(LoadedCertificate::read).transpose()?;
             tracing::info!(api_keys = new.api_keys.len(), cluster_secrets = new.cluster_secrets.len(), "reloaded the credentials");
             self.current.send_replace(Arc::new(new));
             Ok(())
@@ -134,7 +160,9 @@ impl CredentialStore {
                 thread.call_node(|node| node.set_key_ring(key_ring)).await;
             }
             changes.changed().await.expect("the sender outlives this loop");
-            gateway.inspect(|gateway| gateway.request_certificate_reload());
+            if let Some((gateway, files)) = gateway.zip(self.get_current().gateway_certificate_files.as_ref()) {
+                gateway.request_certificate_reload(files);
+            }
         }
     }
 }

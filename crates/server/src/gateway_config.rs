@@ -3,11 +3,12 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::path::PathBuf;
 
-use anyhow::{Result, bail, ensure};
-use framelog_gateway::{CertificateFiles, GatewayConfig, StatelessResetKey};
+use anyhow::{Result, ensure};
+use framelog_gateway::{GatewayConfig, StatelessResetKey};
 use framelog_protocol::GatewayPorts;
 
 use crate::config::{MAX_THREAD_COUNT, ServeOptions};
+use crate::credentials::pair_certificate_files;
 
 /// A browser holds two connections to each of its room's three replicas, so this serves 2,000 browser players per leader.
 const MAX_CONNECTIONS_PER_THREAD: usize = 12_000;
@@ -44,14 +45,11 @@ impl GatewayOptions {
         server_thread_count: u16,
         stateless_reset_key: StatelessResetKey,
     ) -> Result<Option<GatewayConfig>> {
-        let certificate_files =
-            match (self.certificate_file.or(file.certificate_file), self.private_key_file.or(file.private_key_file)) {
-                (Some(certificate_path), Some(private_key_path)) => {
-                    Some(CertificateFiles { certificate_path, private_key_path })
-                }
-                (None, None) => None,
-                _ => bail!("--gateway-certificate-file and --gateway-private-key-file must be given together"),
-            };
+        let certificate_files = pair_certificate_files(
+            "gateway",
+            self.certificate_file.or(file.certificate_file),
+            self.private_key_file.or(file.private_key_file),
+        )?;
         let threads = self.threads.or(file.threads);
         let (advertise_port, port_stride) =
             (self.advertise_port.or(file.advertise_port), self.port_stride.or(file.port_stride));

@@ -132,7 +132,11 @@ async fn serve_until_exit(
     let quarantines = context.data_directory.list_quarantines()?;
 
     let gateway = match config.gateway.clone() {
-        Some(gateway_config) => Some(Gateway::start(gateway_config).await?),
+        Some(mut gateway_config) => {
+            // A reload may have changed the paths before an undrain.
+            gateway_config.certificate_files.clone_from(&config.credentials.get_current().gateway_certificate_files);
+            Some(Gateway::start(gateway_config).await?)
+        }
         None => None,
     };
     let (failure_sender, mut failures) = mpsc::unbounded_channel();

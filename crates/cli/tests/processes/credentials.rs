@@ -192,3 +192,42 @@ fn api_serves_tls_and_a_renewed_certificate() {
     trust_certificate();
     wait_until("the new certificate is accepted", || run_status().0);
 }
+
+#[test]
+#[ignore = "needs openssl"]
+fn reload_takes_the_gateways_certificate_from_the_configuration_and_reports_an_invalid_one() {
+    let directory = tempfile::tempdir().unwrap();
+    for day_count in [10, 100] {
+        let arguments = format!(
+            "req -x509 -newkey ed25519 -nodes -subj /CN=test -days {day_count} -keyout {day_count}.key -out {day_count}.pem"
+        );
+        assert!(
+            Command::new("openssl")
+                .args(arguments.split(' '))
+                .current_dir(&directory)
+                .output()
+                .unwrap()
+                .status
+                .success()
+        );
+    }
+    let config_path = directory.path().join("framelog.toml");
+    let write_config = |certificate_name: &str, key_name: &str| {
+        let [certificate_path, key_path] = [certificate_name, key_name].map(|name| directory.path().join(name));
+        let text = format!("gateway_certificate_file = {certificate_path:?}\ngateway_private_key_file = {key_path:?}");
+        std::fs::write(&config_path, text).unwrap();
+    };
+    write_config("10.pem", "10.key");
+    let server_arguments = vec![format!("--config={}", config_path.display())];
+    let options = ClusterOptions { server_arguments, has_gateways: true, ..ClusterOptions::new(PROGRAM, 3) };
+    let cluster = &LocalCluster::start(options).unwrap();
+    let read_expiry_s = || read_metric_sum(cluster, 0, "gateway_certificate_expiry_seconds");
+    let first_expiry_s = read_expiry_s();
+
+    write_config("100.pem", "10.key");
+    reload_server(cluster, 0, "cannot use");
+    assert_eq!((read_metric_sum(cluster, 0, "reload_failed"), read_expiry_s()), (1.0, first_expiry_s));
+    write_config("100.pem", "100.key");
+    reload_server(cluster, 0, "reloaded");
+    wait_until("the gateway has the new certificate", || read_expiry_s() >= first_expiry_s + 90.0 * 86_400.0);
+}
