@@ -1,24 +1,62 @@
 //! The object store of `--archive-url`. Each ended room has `ROOM.replay`, and `ROOM.json` once that is complete.
 
+use std::ffi::OsString;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use axum::http::Uri;
 use framelog_cluster::RoomInfo;
 use framelog_file_queue::ChunkStream;
 use framelog_fs::FileSystem;
 use framelog_protocol::RoomId;
-use object_store::aws::AmazonS3Builder;
+use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey as ConfigKey};
 use object_store::buffered::BufWriter;
 use object_store::path::Path;
-use object_store::{GetResult, ObjectStore, ObjectStoreExt, RetryConfig};
+use object_store::{ClientOptions, GetResult, ObjectStore, ObjectStoreExt, RetryConfig};
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
 
 use crate::api::{RoomResponse, TimelineResponse};
+use crate::option_text::trim_option_value;
 
 /// The exporter and the API's callers repeat what fails, so the library only bridges a single error.
 const RETRY_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The longest silence of the store. A whole request has no limit, because a download has the pace of the API's caller.
+const READ_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Takes the `AWS_*` ones of `variables`. The library would accept any text, and panic in its first request.
+pub(crate) fn configure_store(variables: impl Iterator<Item = (OsString, OsString)>) -> Result<AmazonS3Builder> {
+    let options = ClientOptions::new().with_timeout_disabled().with_read_timeout(READ_TIMEOUT);
+    let mut builder = AmazonS3Builder::new().with_client_options(options);
+    for (name, value) in variables {
+        let (name, value) = (name.to_string_lossy(), value.to_string_lossy());
+        let Some(key) = name.starts_with("AWS_").then(|| name.to_lowercase().parse().ok()).flatten() else { continue };
+        let value = trim_option_value(&value);
+        // The value is not printed, because it may be a secret.
+        match key {
+            _ if value.is_empty() => continue,
+            ConfigKey::Region | ConfigKey::DefaultRegion => ensure!(
+                value.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte)),
+                "{name} may have only letters, digits and -_."
+            ),
+            ConfigKey::AccessKeyId | ConfigKey::SecretAccessKey | ConfigKey::Token => {
+                ensure!(
+                    value.bytes().all(|byte| byte.is_ascii_graphic()),
+                    "{name} may have only visible ASCII characters"
+                )
+            }
+            _ if name.contains("ENDPOINT") || name.ends_with("FULL_URI") => ensure!(
+                value.parse::<Uri>().is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https"))),
+                "{name} must be a URL that begins with https:// or http://"
+            ),
+            _ => {}
+        }
+        builder = builder.with_config(key, value);
+    }
+    Ok(builder)
+}
 
 #[derive(Clone, Debug)]
 pub struct Bucket {
@@ -118,11 +156,69 @@ async fn copy_replay(mut replay: ChunkStream, file_system: Arc<dyn FileSystem>, 
 
 #[cfg(test)]
 mod tests {
+    use std::net::SocketAddr;
+
+    use futures_util::StreamExt;
+    use tokio::io::AsyncReadExt;
+    use tokio::net::TcpListener;
+
     use super::*;
 
     fn open_bucket(url: &str) -> Result<Bucket> {
         let builder = AmazonS3Builder::new().with_endpoint("http://127.0.0.1:9").with_allow_http(true);
         Bucket::new(url, builder.with_access_key_id("test").with_secret_access_key("test"))
+    }
+
+    /// Returns a store whose `AWS_ENDPOINT` is `address`, unless `variable` replaces it.
+    fn open_with_variable(address: SocketAddr, variable: (&str, &str)) -> Result<Bucket> {
+        let endpoint = format!("http://{address}\r");
+        let variables = [
+            ("AWS_ENDPOINT", &*endpoint),
+            ("AWS_ALLOW_HTTP", "true\r"),
+            ("AWS_ACCESS_KEY_ID", "test\n"),
+            ("AWS_SECRET_ACCESS_KEY", "test\n"),
+            variable,
+        ];
+        Bucket::new(
+            "s3://replays",
+            configure_store(variables.into_iter().map(|(name, value)| (name.into(), value.into())))?,
+        )
+    }
+
+    #[test]
+    fn an_invalid_variable_is_named_and_not_printed() {
+        for variable @ (name, _) in [
+            ("AWS_ENDPOINT", "hidden.example:9000"),
+            ("AWS_ENDPOINT", "\"http://hidden.example\""),
+            ("AWS_ENDPOINT_URL_S3", "hidden"),
+            ("AWS_REGION", "hidden region"),
+            ("AWS_ACCESS_KEY_ID", "hidden\nkey"),
+            ("AWS_SESSION_TOKEN", "hidden\u{e9}"),
+        ] {
+            let message = open_with_variable(([127, 0, 0, 1], 9).into(), variable).unwrap_err().to_string();
+            assert!(message.contains(name) && !message.contains("hidden"), "{message}");
+        }
+    }
+
+    #[tokio::test]
+    async fn padded_variables_work_and_a_download_may_take_minutes() {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let bucket = open_with_variable(listener.local_addr().unwrap(), ("AWS_REGION", " eu-central-1\r")).unwrap();
+        let send_head = async {
+            let mut stream = listener.accept().await.unwrap().0;
+            assert!(stream.read(&mut [0; 4096]).await.unwrap() > 0);
+            stream.write_all(b"HTTP/1.1 200 OK\r\nContent-Length: 10\r\n\r\n").await.unwrap();
+            stream
+        };
+        let (mut stream, object) = tokio::join!(send_head, bucket.open_replay(RoomId(1)));
+        let mut chunks = object.unwrap().unwrap().into_stream();
+        for byte in 0..10 {
+            tokio::time::pause();
+            tokio::time::advance(READ_TIMEOUT / 2).await;
+            tokio::time::resume();
+            stream.write_all(&[byte]).await.unwrap();
+            assert_eq!(*chunks.next().await.unwrap().unwrap(), [byte]);
+        }
     }
 
     #[test]

@@ -11,7 +11,7 @@ use framelog_protocol::{BootstrapAddress, ServerAddress, ServerId, Zone};
 use serde::Deserialize;
 
 use crate::advertised_address::{choose_peer_ip, resolve_advertised_address, resolve_client_address};
-use crate::bucket::Bucket;
+use crate::bucket::{Bucket, configure_store};
 use crate::credentials::CredentialStore;
 use crate::data_directory::read_or_draw_server_id;
 use crate::gateway_config::GatewayOptions;
@@ -207,7 +207,7 @@ impl ServeOptions {
         let data_directory = self.data_directory.or(file.data_directory).unwrap_or_else(|| "framelog-data".into());
         check_data_directory(&data_directory)?;
         let server_id = self.id.or(file.id).unwrap_or_else(|| read_or_draw_server_id(&data_directory));
-        let open_bucket = |url: String| Bucket::new(&url, object_store::aws::AmazonS3Builder::from_env());
+        let open_bucket = |url: String| Bucket::new(&url, configure_store(std::env::vars_os())?);
         let bucket = self.archive_url.or(file.archive_url).map(open_bucket).transpose()?;
         let retention_s = self.retention_s.or(file.retention_s).unwrap_or(3600);
         ensure!(
