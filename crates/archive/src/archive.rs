@@ -25,6 +25,7 @@ const REPORT_LIFETIME_MS: i64 = 60_000;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct ArchiveMetrics {
     pub record_count: usize,
+    /// The records that await their export, and those that must be written before it.
     pub unexported_count: usize,
     /// The records that lack two copies on other running servers or one in a running zone, plus those whose local copy
     /// is damaged.
@@ -300,7 +301,11 @@ impl Archive {
         let damaged_count = self.store.get_damaged_room_ids().len();
         ArchiveMetrics {
             record_count: self.tracker.get_room_count(),
-            unexported_count: self.store.unexported_ids.as_ref().map_or(0, |ids| ids.len()),
+            unexported_count: self
+                .store
+                .unexported_ids
+                .as_ref()
+                .map_or(0, |ids| ids.len() + self.write_queue.get_room_count()),
             under_replicated_count: self.tracker.count_under_replicated(membership) + damaged_count,
             error_total: self.store.get_error_total(),
             uploaded_byte_total: self.uploads.get_stored_byte_total(),

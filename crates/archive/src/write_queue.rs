@@ -48,6 +48,10 @@ impl WriteQueue {
         self.unwritable_room_ids.remove(&room_id);
     }
 
+    pub fn get_room_count(&self) -> usize {
+        self.headers.len()
+    }
+
     pub fn get_header(&self, room_id: RoomId) -> Option<&Header> {
         self.headers.get(&room_id)
     }

@@ -79,6 +79,22 @@ fn a_failed_write_is_repeated_and_the_replay_is_served_meanwhile() {
 }
 
 #[test]
+fn a_record_that_a_full_disk_cannot_store_counts_as_unexported() {
+    let mut network = create_isolated_nodes(3);
+    network.nodes[0].archive.as_mut().unwrap().require_export();
+    network.nodes[0].disk.set_capacity_bytes(10_000);
+    let room_ids = network.end_rooms(3, 75_000);
+    network.run_for_ms(3000);
+    assert!(network.get_archive(0).needs_entries(room_ids[0]));
+    assert_eq!(network.get_metrics(0).unexported_count, 3);
+    network.nodes[0].disk.set_capacity_bytes(1_000_000);
+    network.wait_until(1500, |network| network.has_copies(&room_ids, 3));
+    assert_eq!(network.get_metrics(0).unexported_count, 3);
+    room_ids.iter().for_each(|room_id| network.nodes[0].archive.as_mut().unwrap().mark_exported(*room_id));
+    assert_eq!(network.get_metrics(0).unexported_count, 0);
+}
+
+#[test]
 fn a_corrupt_index_entry_or_block_affects_one_record() {
     for (extension, expected_error) in [("index", ReadError::UnknownRoom), ("pack", ReadError::Unreadable)] {
         let mut network = create_isolated_nodes(4);

@@ -2,12 +2,12 @@
 
 use framelog_archive::ExportCursor;
 use framelog_file_queue::ChunkStream;
-use framelog_protocol::RoomId;
+use framelog_protocol::{EndReason, RoomId};
 
 use super::Cluster;
-use crate::RoomInfo;
 use crate::archived_result::decode_result;
 use crate::lost_rooms::is_partial_replay;
+use crate::{RoomInfo, RoomState};
 
 #[derive(Debug)]
 pub struct ExportBatch {
@@ -17,16 +17,22 @@ pub struct ExportBatch {
     pub next_cursor: Option<ExportCursor>,
 }
 
+fn is_discarded(room: &RoomInfo) -> bool {
+    matches!(&room.state, RoomState::Ended(result) if result.reason == EndReason::Discarded)
+}
+
 impl Cluster {
-    /// Returns up to `limit` rooms that await their export. A lost match has no result, so its partial replay only expires.
+    /// Returns up to `limit` rooms that await their export. A lost match has no result, and a discarded room was no
+    /// match, so their records only expire.
     pub fn list_exports(&mut self, cursor: Option<ExportCursor>, limit: usize) -> ExportBatch {
         let mut rooms = Vec::new();
         let (exports, next_cursor) = self.state.archive.list_exports(cursor, limit);
         for export in exports {
-            if is_partial_replay(&self.state.archive, export.room_id) {
+            let room = decode_result(&export.result);
+            if is_partial_replay(&self.state.archive, export.room_id) || room.as_ref().is_some_and(is_discarded) {
                 self.mark_exported(export.room_id);
             } else {
-                rooms.extend(decode_result(&export.result).map(|room| (room, export.replay)));
+                rooms.extend(room.map(|room| (room, export.replay)));
             }
         }
         ExportBatch { rooms, next_cursor }

@@ -118,3 +118,20 @@ fn a_repeated_request_gets_no_room_that_a_failed_creation_discards_around_a_rebu
         assert_eq!(Vec::from_iter(live_rooms.map(|(room_id, _)| *room_id)), [room_id], "command_ms = {command_ms}");
     }
 }
+
+#[test]
+fn the_room_of_a_failed_creation_is_not_exported() {
+    let mut network = Network::new(7);
+    network.config.requires_export = true;
+    let mut network = network.with_servers(3);
+    network.is_commit_suspended = true;
+    let request_id = network.send_request(1, build_create_request(None));
+    assert!(unwrap_creation(network.wait_for_response(request_id)).is_err());
+    network.is_commit_suspended = false;
+    let room_id = network.create_room(0, None).unwrap().room_id;
+    network.call_api(0, ApiRequest::EndRoom { room_id });
+    network.run_for_ms(20_000);
+    let batch = network.call_node(0, |cluster, _, _| cluster.list_exports(None, 100));
+    assert!(network.get_metrics()[0].archived_room_count > 1, "no discarded room has a record");
+    assert_eq!(Vec::from_iter(batch.rooms.iter().map(|(room, _)| room.room_id)), [room_id]);
+}
