@@ -117,7 +117,7 @@ impl LocalRoomIndex {
     pub fn get_publication_lifetime_s(&self, now_us: u64, room_id: RoomId) -> u32 {
         match self.get_expiry_us(room_id) {
             Some(expiry_us) => {
-                let lifetime_s = expiry_us.saturating_sub(now_us).div_ceil(1_000_000) as u32;
+                let lifetime_s = expiry_us.saturating_sub(now_us).div_ceil(1_000_000).min(u32::MAX.into()) as u32;
                 // The owners recognize a live room by its lifetime.
                 lifetime_s + u32::from(lifetime_s == PUBLICATION_LIFETIME_S)
             }

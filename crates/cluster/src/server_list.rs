@@ -145,14 +145,8 @@ impl ServerList {
             _ => -server.sum_nodes(|node| i64::from(node.load.led_cost)),
         });
         let mut count = leadable_count.min(spare_cost.sum::<i64>().max(0) as u64 / u64::from(STANDARD_ROOM_COST));
-        // No server takes two replicas of a room. With two running servers, the third replica is on one that is down.
-        let mut followable_counts =
-            Vec::from_iter(servers.map(|server| server.sum_nodes(|node| u64::from(node.followable_count))));
-        followable_counts.sort_unstable_by(|left, right| right.cmp(left));
-        let replica_count = followable_counts.len().clamp(REPLICA_COUNT - 1, REPLICA_COUNT);
-        for index in 0..replica_count {
-            count = count.min(followable_counts.iter().skip(index).sum::<u64>() / (replica_count - index) as u64);
-        }
+        let followable_counts = servers.map(|server| server.sum_nodes(|node| u64::from(node.followable_count)));
+        count = count.min(count_replicated_rooms(followable_counts.collect()));
         count.min(self.count_rooms_led_in_zones(count))
     }
 
@@ -209,6 +203,15 @@ impl ServerList {
     }
 }
 
+/// Returns how many rooms fit on servers that each take one of `replica_counts`, and no two replicas of a room.
+fn count_replicated_rooms(mut replica_counts: Vec<u64>) -> u64 {
+    replica_counts.sort_unstable_by(|left, right| right.cmp(left));
+    // With two running servers, the third replica is on one that is down.
+    let copy_count = replica_counts.len().clamp(REPLICA_COUNT - 1, REPLICA_COUNT);
+    let count_without_largest = |index| replica_counts.iter().skip(index).sum::<u64>() / (copy_count - index) as u64;
+    (0..copy_count).map(count_without_largest).fold(u64::MAX, u64::min)
+}
+
 /// Removes `server_id` from `zones`, and returns how many rooms the rest admit beside `room_count`. Each of `node_count`
 /// nodes may leave a fraction of a room unused.
 fn remove_server(
@@ -227,7 +230,12 @@ fn remove_server(
         return Err(RemovalError::LastOfZone);
     }
     let sizes = Vec::from_iter(zones.values().map(|servers| ZoneSize::new(servers.iter().map(|server| server.0))));
-    let capacity = (compute_admissible_capacity(&sizes) as u64).saturating_sub(node_count);
+    let count_replicas = |&(capacity, _): &(usize, ServerId)| {
+        let load = NodeLoad { room_capacity: capacity as u32, is_accepting_rooms: true, ..NodeLoad::default() };
+        u64::from(NodeCapacity::new(load, 1.0).followable_count)
+    };
+    let replicated_count = count_replicated_rooms(zones.values().flatten().map(count_replicas).collect());
+    let capacity = replicated_count.min(compute_admissible_capacity(&sizes) as u64).saturating_sub(node_count);
     capacity.checked_sub(room_count).ok_or(RemovalError::TooLittleCapacity { capacity, room_count })
 }
 
@@ -258,6 +266,20 @@ mod tests {
         assert_eq!(build_list(3, 0).check_removal(ServerId(0)), Err(RemovalError::TooFewServers));
         assert_eq!(build_list(4, 0).check_removal(ServerId(1)), Err(RemovalError::LastOfZone));
         assert_eq!(build_list(4, 100).check_removal(ServerId(0)), Ok(196));
+    }
+
+    #[test]
+    fn removal_needs_space_for_three_replicas_of_each_room_on_different_servers() {
+        // Servers 0 and 3 share a zone, and each of the others has four times their threads.
+        let build_uneven_list = |led_room_count| {
+            let mut list = build_list(4, led_room_count);
+            list.0[1..3].iter_mut().for_each(|server| server.nodes = server.nodes.repeat(4));
+            list
+        };
+        let expected = RemovalError::TooLittleCapacity { capacity: 845, room_count: 1000 };
+        assert_eq!(build_uneven_list(100).check_removal(ServerId(3)), Err(expected));
+        assert_eq!(build_uneven_list(100).list_removable_servers(), []);
+        assert_eq!(build_uneven_list(80).check_removal(ServerId(3)), Ok(45));
     }
 
     #[test]

@@ -26,6 +26,8 @@ impl ServerQuery {
         let is_selected = |server_id| drain_request.is_none_or(|(target_id, _)| target_id == server_id);
         let create_summary =
             |server_id, zone, state| ServerSummary { server_id, zone, state, nodes: Vec::new(), report: None };
+        // A removed thread counts as handed over too, whatever becomes of its server.
+        let has_handed_over = |server_id| view.get_server_entries(server_id).iter().all(|entry| entry.has_handed_over);
         let (mut servers, mut targets) = (BTreeMap::new(), Vec::new());
         for member in context.outbox.registry.iter_members().filter(|member| is_selected(member.server_id)) {
             let state = match member.state {
@@ -43,7 +45,7 @@ impl ServerQuery {
                 (NodeState::Draining, _) | (NodeState::Alive, ServerState::Draining) => ServerState::Draining,
                 (NodeState::Alive, _) => ServerState::Running,
                 // Gossip has the end of a drain before the registry does.
-                (NodeState::Down, ServerState::Down | ServerState::Lost) if entry.has_handed_over => {
+                (NodeState::Down, ServerState::Down | ServerState::Lost) if has_handed_over(server_id) => {
                     ServerState::Drained
                 }
                 (NodeState::Down, state) => state,

@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
-use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
+use framelog_cluster::{ApiError, ApiRequest, ApiResponse, ServerState};
 use framelog_protocol::RoomId;
 use rand::RngExt;
 use rand::seq::SliceRandom;
@@ -211,4 +211,37 @@ fn random_operator_actions_cause_no_wrong_answer_and_no_lasting_refusal() {
     std::thread::scope(|scope| {
         (0..THREAD_COUNT).map(get_seeds).for_each(|seeds: Range<u64>| _ = scope.spawn(|| seeds.for_each(run_seed)));
     });
+}
+
+#[test]
+fn a_server_that_crashes_after_a_restart_with_fewer_threads_is_not_listed_as_drained() {
+    let mut network = Network::new(94).with_servers(3);
+    network.add_server(0, 2);
+    network.run_for_ms(5000);
+    (3..5).for_each(|index| network.stop_node(index));
+    network.config.thread_count = 1;
+    network.start_node(3);
+    network.run_for_ms(10_000);
+    network.stop_node(3);
+    for (duration_ms, expected) in [(5000, ServerState::Down), (130_000, ServerState::Lost)] {
+        network.run_for_ms(duration_ms);
+        let ApiResponse::Servers(list) = network.call_api(0, ApiRequest::ListServers) else { panic!("no list") };
+        assert_eq!(list.0[3].state, expected);
+    }
+}
+
+#[test]
+fn results_are_served_with_the_longest_retention() {
+    let mut network = Network::new(95);
+    network.config.replay_retention_s = u32::MAX;
+    let mut network = network.with_servers(6);
+    let room_id = network.create_room(0, None).unwrap().room_id;
+    network.call_api(0, ApiRequest::EndRoom { room_id });
+    for _ in 0..10 {
+        network.run_for_ms(3000);
+        for index in 0..6 {
+            let response = network.call_api(index, ApiRequest::InspectRoom { room_id });
+            assert!(matches!(response, ApiResponse::Room(_)), "{response:?}");
+        }
+    }
 }
