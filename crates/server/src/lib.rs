@@ -41,7 +41,7 @@ pub use config::{Bootstrap, IoBackend, LogFormat, ServeOptions, ServerConfig};
 pub use credentials::{CredentialStore, Credentials};
 pub use io_factory::{DirectIo, IoFactory, SocketRole};
 pub use logging::print_error_line;
-pub use option_text::trim_option_value;
+pub use option_text::{read_text_file, trim_option_value};
 pub use secrets::{Secret, read_secrets};
 pub use signals::ServerSignals;
 pub use supervisor::{run, serve};

@@ -17,7 +17,8 @@ pub fn trim_option_value(text: &str) -> &str {
     if trimmed != text && Path::new(text).exists() { text } else { trimmed }
 }
 
-pub(crate) fn read_text_file(path: &Path) -> Result<String> {
+/// Reads a small file without its byte order mark.
+pub fn read_text_file(path: &Path) -> Result<String> {
     let mut text = String::new();
     File::open(path)
         .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_string(&mut text))

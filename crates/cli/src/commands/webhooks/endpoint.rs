@@ -40,7 +40,7 @@ impl Endpoint {
         let is_valid =
             |uri: ureq::http::Uri| matches!(uri.scheme_str(), Some("http" | "https")) && uri.host().is_some();
         ensure!(url.parse().is_ok_and(is_valid), "--endpoint must be a URL that starts with https:// or http://");
-        let text = std::fs::read_to_string(secret_path).context("cannot read --secret-file")?;
+        let text = framelog_server::read_text_file(secret_path).context("cannot read --secret-file")?;
         let keys = parse_keys(&text).with_context(|| {
             format!(
                 "each line of --secret-file must be whsec_ and at least {MIN_SECRET_BYTES} bytes in Base64; \
@@ -78,6 +78,13 @@ impl Endpoint {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn secret_file_may_have_a_byte_order_mark() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, "\u{feff}whsec_MfKQ9r8GKYqrTwjUPD8ILPZIo2LaLaSw\r\n").unwrap();
+        Endpoint::new("http://127.0.0.1:9".into(), file.path()).unwrap();
+    }
 
     #[test]
     fn signature_is_that_of_the_specification() {
