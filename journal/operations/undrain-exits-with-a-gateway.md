@@ -7,3 +7,8 @@
 **Fix.** The drop waits for them, for up to 5 s.
 
 **Test.** `the_address_of_a_dropped_gateway_is_free_at_once` failed without the wait.
+
+## The same with a slow disk
+
+The tester then found the same exit with syncs of 3 s: "another process is using it". The restart waited only 1 s for the old threads, which hold the lock of the data directory. It now waits until they have ended, or a signal stops it.
+`undrain_waits_for_a_slow_disk` shows it.

@@ -14,8 +14,10 @@ use crate::bucket::Bucket;
 use crate::metrics::DiskMetrics;
 use crate::thread_handle::ThreadHandle;
 
-/// The rooms of one thread that are uploaded at the same time.
+/// The most rooms of one thread that are uploaded at the same time.
 const BATCH_SIZE: usize = 32;
+/// Uploads share their link with those of the other servers, and all fail if it makes each outlast the store's timeout.
+const TARGET_BATCH_DURATION: Duration = Duration::from_secs(5);
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -26,11 +28,11 @@ pub(crate) async fn export_records(
     metrics: &DiskMetrics,
 ) -> Infallible {
     let Some(bucket) = bucket else { return std::future::pending().await };
-    let mut next_warning = Instant::now();
+    let (mut next_warning, mut batch_size) = (Instant::now(), BATCH_SIZE);
     loop {
         let mut last_error = None;
         for thread in threads {
-            last_error = export_thread(bucket, thread, &file_system).await.err().or(last_error);
+            last_error = export_thread(bucket, thread, &file_system, &mut batch_size).await.err().or(last_error);
         }
         metrics.export_failures.set(if last_error.is_some() { metrics.export_failures.get() + 1 } else { 0 });
         if let Some(error) = last_error.filter(|_| Instant::now() >= next_warning) {
@@ -41,10 +43,24 @@ pub(crate) async fn export_records(
     }
 }
 
+/// Returns the size of the next batch, after one of `room_count` rooms has taken `duration`.
+fn adjust_batch_size(batch_size: usize, room_count: usize, duration: Duration) -> usize {
+    let timely_count = (room_count as f64 * TARGET_BATCH_DURATION.div_duration_f64(duration)) as usize;
+    if room_count == 0 { batch_size } else { timely_count.clamp(1, BATCH_SIZE.min(2 * batch_size)) }
+}
+
 /// Makes one pass over the unexported records, oldest first, and returns its last error. It ends early if the store is down.
-async fn export_thread(bucket: &Bucket, thread: &ThreadHandle, file_system: &Arc<dyn FileSystem>) -> Result<()> {
+async fn export_thread(
+    bucket: &Bucket,
+    thread: &ThreadHandle,
+    file_system: &Arc<dyn FileSystem>,
+    batch_size: &mut usize,
+) -> Result<()> {
     let (mut cursor, mut outcome) = (None, Ok(()));
-    while let Some(batch) = thread.call_node(move |node| node.get_cluster().list_exports(cursor, BATCH_SIZE)).await {
+    while let limit = *batch_size
+        && let Some(batch) = thread.call_node(move |node| node.get_cluster().list_exports(cursor, limit)).await
+    {
+        let (start, room_count) = (Instant::now(), batch.rooms.len());
         let exports = batch.rooms.into_iter().map(|(room, replay)| async {
             let room_id = room.room_id;
             bucket.export_room(room, replay, file_system.clone()).await.map(|()| room_id)
@@ -59,6 +75,7 @@ async fn export_thread(bucket: &Bucket, thread: &ThreadHandle, file_system: &Arc
                 }
             }
         }
+        *batch_size = adjust_batch_size(limit, room_count, start.elapsed());
         let is_store_down = room_ids.is_empty() && store_error_count > 0;
         thread
             .call_node(|node| room_ids.into_iter().for_each(|room_id| node.get_cluster().mark_exported(room_id)))
@@ -69,4 +86,24 @@ async fn export_thread(bucket: &Bucket, thread: &ThreadHandle, file_system: &Arc
         }
     }
     outcome
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn batches_shrink_until_they_beat_the_timeout_and_grow_on_a_fast_link() {
+        let timeout = Duration::from_secs(30);
+        for (room_duration_ms, expected_size) in [(10, 32), (500, 10), (3600, 1), (25_000, 1)] {
+            for mut batch_size in [1, BATCH_SIZE] {
+                for _ in 0..6 {
+                    let duration = Duration::from_millis(room_duration_ms * batch_size as u64).min(timeout);
+                    batch_size = adjust_batch_size(batch_size, batch_size, duration);
+                }
+                assert_eq!(batch_size, expected_size, "{room_duration_ms} ms");
+            }
+        }
+        assert_eq!(adjust_batch_size(4, 0, Duration::ZERO), 4);
+    }
 }

@@ -166,7 +166,7 @@ async fn serve_until_exit(
         || Some(config.credentials.get_current().api_certificate.as_ref()?.tls_config.clone().into());
     let result = tokio::select! {
         Some(failure) = failures.recv() => Err(failure),
-        result = lifecycle.wait_for_exit(config, &threads, disk, wait_for_stop_request) => result,
+        result = lifecycle.wait_for_exit(config, &threads, disk, &mut wait_for_stop_request) => result,
         never = forward_drain_requests(&threads, &lifecycle) => match never {},
         never = publish_reports(config.server_id, &threads, &lifecycle, disk, &context.clock) => match never {},
         never = measure_capacity(config.server_id, &threads[0], disk) => match never {},
@@ -181,7 +181,15 @@ async fn serve_until_exit(
         broadcast_command(&threads, || Command::Stop).await;
         while failures.recv().await.is_some() {}
     };
-    _ = timeout(STOP_TIMEOUT, stop_threads).await;
+    if matches!(result, Ok(Exit::Restart)) {
+        // The threads hold the lock of the data directory, however long their last writes take.
+        tokio::select! {
+            () = stop_threads => {}
+            () = wait_for_stop_request() => bail!("the server was stopped while its restart waited for the disk"),
+        }
+    } else {
+        _ = timeout(STOP_TIMEOUT, stop_threads).await;
+    }
     result.inspect(|_| tracing::info!("stopped")).inspect_err(|error| tracing::error!("{error:#}"))
 }
 

@@ -4,8 +4,8 @@ use std::collections::VecDeque;
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use framelog_runner::{ChildProcess, ClusterOptions, LocalCluster};
-use framelog_scenario::RestartDisk;
+use framelog_runner::{ChildProcess, ClusterOptions, Emulation, LocalCluster};
+use framelog_scenario::{Impairment, Impairments, RestartDisk};
 use serde_json::{Value, json};
 
 use crate::drains::wait_for_successful_exit;
@@ -124,6 +124,21 @@ fn server_is_drained_undrained_and_told_from_a_lost_one() {
     assert_command_output(&cluster, 0, "server list", (0, "drained"));
     assert_eq!(call_api(&cluster, 1, "/v1/status", None).1["servers"][3]["state"], "drained");
     live_match.play_frames(30);
+}
+
+#[test]
+fn undrain_waits_for_a_slow_disk() {
+    let options = ClusterOptions { emulation: Some(Emulation::default()), ..ClusterOptions::new(PROGRAM, 3) };
+    let mut cluster = LocalCluster::start(options).unwrap();
+    let mut live_match = LiveMatch::start(&cluster);
+    cluster.set_impairments(1, Impairments(vec![Impairment::SlowDisk { fsync_ms: 2500.0.into() }]));
+    live_match.play_frames(10);
+    assert_command_output(&cluster, 1, "server drain 1 --force", (0, "Server 1 is draining"));
+    assert_command_output(&cluster, 1, "server undrain 1", (0, "returns to service"));
+    cluster.set_impairments(1, Impairments::default());
+    let count_starts = || std::fs::read_to_string(cluster.get_log_path(1)).unwrap().matches(" started ").count();
+    live_match.play_until("the server starts again", || count_starts() == 2);
+    live_match.play_until("the server runs", || get_server(&cluster, 0, 1)["state"] == "running");
 }
 
 #[test]

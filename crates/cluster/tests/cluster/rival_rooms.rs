@@ -131,7 +131,7 @@ fn the_room_of_a_failed_creation_is_not_exported() {
     let room_id = network.create_room(0, None).unwrap().room_id;
     network.call_api(0, ApiRequest::EndRoom { room_id });
     network.run_for_ms(20_000);
-    let batch = network.call_node(0, |cluster, _, _| cluster.list_exports(None, 100));
     assert!(network.get_metrics()[0].archived_room_count > 1, "no discarded room has a record");
+    let batch = network.call_node(0, |cluster, _, _| cluster.list_exports(None, 100));
     assert_eq!(Vec::from_iter(batch.rooms.iter().map(|(room, _)| room.room_id)), [room_id]);
 }
