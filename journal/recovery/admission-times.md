@@ -43,19 +43,13 @@ and a leader that has deleted its tombstone has none. A status with a watermark 
 ## Rooms of earlier releases
 
 Their entry 0 has a time of 0 for an unheard voter, and that disk may already have deleted the tombstone. New rooms write `u64::MAX`, so the two kinds differ without a new format.
-For an old room such a node counts like an empty disk: as an answer, never as a vote or a log. That closes the second trigger, and two logs still open after an upgrade with reboots.
-
-One case stays open. These two executions give the same answers:
-
-- A and B have the room, C never received it, and all three reboot for the upgrade. The room must go on.
-- A and C finish the match, and C deletes its tombstone. B returns with its stale log, and A on a backup that no marker exposes.
-
-`known_issue_a_backup_and_a_stale_log_do_not_revive_an_undated_room_of_an_earlier_release` shows the second. It needs a room from before the upgrade.
+For an old room such a node at first counted like an empty disk: as an answer, never as a vote or a log. That [forked beside a backup](earlier-release-forks-beside-a-backup.md), so rule 1 now applies to it too.
 
 ## Costs
 
 - **Two intact logs can be reported as lost.** The third node lacks the room, has deleted a later tombstone, and the other two are not both running or verified. That takes 30 minutes in which the third
   runs without the room. With a backup in place of one log the answers are the same. Starting the third on an empty disk resumes the match.
+  It [no longer happens](two-intact-logs-reported-lost.md) if one of the other two reaches the third in that time.
   A node deletes no tombstone while the registry has no leader, which keeps this from following a long outage. No room is created then, so tombstones do not pile up.
 - A lone log of an earlier release beside an undated node no longer recovers when a client connects.
 - A move to a node that has ever deleted a tombstone takes one more entry and one more commit.

@@ -88,9 +88,6 @@ pub(crate) fn find_admission_time(member_id: MemberId, log: &Log) -> u64 {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Deletion {
     Excluded,
-    /// The disk has deleted tombstones, and an earlier release has created the room without a time for its node. It counts
-    /// like an empty disk: as an answer, never as a log.
-    Undated,
     Possible,
 }
 
@@ -101,13 +98,11 @@ impl Deletion {
         let get_times = || log.get_admission_times(voter_id.node_id);
         let find_boot_index = |boot_id: BootId| status.disk_boots.iter().position(|id| *id == boot_id.0 as u32);
         let admission_time = get_times().filter_map(|(boot_id, time)| Some((find_boot_index(boot_id)?, time))).max();
+        // An earlier release may have recorded no time.
         let earliest_time = admission_time.or(find_boot_index(voter_id.boot_id).map(|index| (index, 0)));
         let deleted_time = find_boot_index(watermark.boot_id).map(|index| (index, watermark.logical_time));
-        let is_first_voter = || log.get_configurations(1).any(|(_, voters)| voters.contains_node(voter_id.node_id));
         if deleted_time < earliest_time || get_times().any(|(_, time)| time == UNDATED_ADMISSION_TIME) {
             Self::Excluded
-        } else if get_times().next().is_none() && is_first_voter() {
-            Self::Undated
         } else {
             Self::Possible
         }

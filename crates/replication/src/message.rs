@@ -23,6 +23,7 @@ const ACKNOWLEDGE_REMOVAL: u8 = 9;
 const CHECKPOINT: u8 = 16;
 const ACKNOWLEDGE_WITHOUT_PREFIX: u8 = 17;
 const FIRST_APPEND: u8 = 18;
+const RECORD_ABSENCE: u8 = 19;
 
 /// A stack buffer for one message or record.
 pub(crate) struct Buffer(pub ArrayVec<u8, MAX_MESSAGE_BYTES>);
@@ -96,6 +97,10 @@ pub(crate) enum Message<'a> {
     /// The sender supports no log that is worse than the `position` of a removal.
     AcknowledgeRemoval {
         position: Position,
+    },
+    /// Tells a voter without the room to store that fact, unless it has deleted a tombstone since `admission_time`.
+    RecordAbsence {
+        admission_time: u64,
     },
 }
 
@@ -178,6 +183,10 @@ impl<'a> Message<'a> {
                 writer.write_u8(ACKNOWLEDGE_REMOVAL);
                 position.encode(writer);
             }
+            Self::RecordAbsence { admission_time } => {
+                writer.write_u8(RECORD_ABSENCE);
+                writer.write_varint(*admission_time);
+            }
         }
     }
 
@@ -240,6 +249,7 @@ impl<'a> Message<'a> {
                 Self::Removal(CommittedNodes::decode_optional(reader)?.ok_or(DecodeError::Invalid("node count"))?)
             }
             ACKNOWLEDGE_REMOVAL => Self::AcknowledgeRemoval { position: Position::decode(reader)? },
+            RECORD_ABSENCE => Self::RecordAbsence { admission_time: reader.read_varint()? },
             _ => return Err(DecodeError::Invalid("replication message type")),
         })
     }

@@ -69,8 +69,6 @@ pub(crate) struct QuorumOptions<'a> {
     pub counts_successors: bool,
     /// Whether no recovery by all can have admitted a voter that the configuration names with an unknown boot.
     pub counts_unknown_boots: bool,
-    /// The supporters that count only as answers without a log. See [`Deletion::Undated`](crate::deletion::Deletion).
-    pub undated_ids: &'a [NodeId],
 }
 
 /// Returns the strongest quorum that `supporters`, at most one for each node, form in every half of `configuration`.
@@ -81,10 +79,7 @@ pub(crate) fn find_quorum(
 ) -> Option<Quorum> {
     let find_answer = |id: MemberId| supporters.iter().find(|answer| answer.member.id.node_id == id.node_id);
     let has_majority = |predicate: &dyn Fn(&Answer, MemberId) -> bool| {
-        configuration.has_majority(|voter_id| {
-            find_answer(voter_id)
-                .is_some_and(|answer| !options.undated_ids.contains(&voter_id.node_id) && predicate(answer, voter_id))
-        })
+        configuration.has_majority(|voter_id| find_answer(voter_id).is_some_and(|answer| predicate(answer, voter_id)))
     };
     if has_majority(&|answer, voter_id| answer.member.id == voter_id) {
         Some(Quorum::Voters)

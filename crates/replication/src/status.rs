@@ -61,7 +61,7 @@ impl Status {
         is_member: impl Fn(BootId) -> bool,
         host: &impl Host,
     ) -> Self {
-        let deletion_watermark = host.get_deletion_watermark().filter(|_| !state.has_joined);
+        let deletion_watermark = state.get_deletion_watermark(host);
         let is_named =
             |boot_id| is_member(boot_id) || deletion_watermark.is_some_and(|watermark| watermark.boot_id == boot_id);
         let (disk_boots, verified_boot_count) = select_boots(state, is_named, host);

@@ -25,8 +25,9 @@ impl Tombstone {
         Self { state: Box::new(state), is_ended, former_members }
     }
 
-    pub(crate) fn has_removal(&self) -> bool {
-        self.state.removal.is_some()
+    /// Returns whether the tombstone, which began with the default state, has stored anything.
+    pub(crate) fn has_state(&self) -> bool {
+        self.state.removal.is_some() || self.state.has_recorded_absence
     }
 
     /// Returns whether the room is known to have ended, rather than to have gone on without this node.
@@ -36,7 +37,8 @@ impl Tombstone {
 
     /// Returns whether the deletion watermark can replace this tombstone.
     pub fn is_deletable(&self) -> bool {
-        !self.state.is_undated
+        let awaits_recovery = self.state.has_recorded_absence && self.state.floor.length == 0;
+        !self.state.is_undated && !awaits_recovery
     }
 
     /// Returns the nodes of the newest committed configuration that is known to exclude this node.
@@ -48,7 +50,7 @@ impl Tombstone {
     pub fn handle_message(&mut self, now_us: u64, envelope: Envelope, host: &mut impl Host) -> Option<Replica> {
         let needs_replica = match Message::open(&envelope)? {
             message
-                if !self.state.has_joined
+                if self.state.get_deletion_watermark(host).is_some()
                     && message.get_admission().is_some_and(|admission| !admission.is_valid(host)) =>
             {
                 false
@@ -65,6 +67,12 @@ impl Tombstone {
             }
             Message::AcknowledgeRemoval { position } => {
                 self.former_members.as_mut()?.handle_acknowledgement(envelope.sender.id, position);
+                return None;
+            }
+            Message::RecordAbsence { admission_time } => {
+                if self.state.record_absence(admission_time, host) {
+                    self.write_snapshot(host);
+                }
                 return None;
             }
             _ => return None,

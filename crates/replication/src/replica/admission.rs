@@ -7,6 +7,8 @@ use framelog_protocol::Member;
 
 use super::{Replica, RoleState};
 use crate::deletion::{Admission, Deletion, is_admitted};
+use crate::message::Message;
+use crate::quorum::Answer;
 use crate::segment::Control;
 use crate::status::Status;
 use crate::{DeletionWatermark, Host};
@@ -22,13 +24,29 @@ impl Replica {
     /// Returns whether this replica, which has no log, may handle a message with `admission`.
     #[cold]
     pub(super) fn accept_admission(&mut self, admission: Option<Admission>, host: &mut impl Host) -> bool {
-        let may_have_deleted = !self.state.has_joined && host.get_deletion_watermark().is_some();
+        let may_have_deleted = self.state.get_deletion_watermark(host).is_some();
         let Some(admission) = admission.filter(|_| may_have_deleted) else { return true };
         if admission.is_valid(host) && admission.floor > self.state.floor {
             self.state.floor = admission.floor;
             self.write_state(host);
         }
         admission.is_valid(host)
+    }
+
+    /// While no quorum answers, has each voter that has never received the room store that. Its watermark would otherwise
+    /// reach its admission time during a long pause, and veto the recovery.
+    pub(super) fn request_absence_records(&self, host: &mut impl Host) {
+        for answer @ Answer { member, status, .. } in self.get_answers() {
+            let is_covered = |voter: &Member| voter.id.node_id == member.id.node_id && status.covers(voter.id);
+            if status.position.length == 0
+                && self.get_members().any(is_covered)
+                && self.get_deletion(answer) == Deletion::Excluded
+                && self.find_quorum(host, |_| true).is_none()
+            {
+                let deleted_time = status.deletion_watermark.map_or(0, |mark| mark.get_time_in_boot(member.id.boot_id));
+                Message::RecordAbsence { admission_time: deleted_time.saturating_add(1) }.send(member, host);
+            }
+        }
     }
 
     /// Has this leader send its log from the start to `sender`, a peer without one, as soon as that would accept it.

@@ -242,6 +242,7 @@ impl Replica {
                 candidate.state = CandidateState::Polling;
                 candidate.answers.retain(|answer| !host.is_suspected(answer.member.id));
                 candidate.answers.iter_mut().for_each(|answer| answer.is_late = false);
+                self.request_absence_records(host);
                 return self.get_recipients(host).iter().for_each(|recipient| self.send_poll(recipient, host));
             }
         };

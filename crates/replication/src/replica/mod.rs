@@ -135,7 +135,7 @@ impl Replica {
         let mut tombstone = Tombstone::new(PersistentState::default(), false, None);
         match tombstone.handle_message(now_us, envelope, host) {
             Some(replica) => Some(RoomState::Replica(Box::new(replica))),
-            None => tombstone.has_removal().then_some(RoomState::Tombstone(tombstone)),
+            None => tombstone.has_state().then_some(RoomState::Tombstone(tombstone)),
         }
     }
 
@@ -219,6 +219,11 @@ impl Replica {
             Message::Status(status) => self.handle_status(now_us, sender, status, host),
             Message::RequestVote { ballot, position, is_transfer } => {
                 self.handle_vote_request(now_us, sender, ballot, position, is_transfer, host);
+            }
+            Message::RecordAbsence { admission_time } => {
+                if self.log.get_length() == 0 && self.state.record_absence(admission_time, host) {
+                    self.write_state(host);
+                }
             }
             Message::Transfer { position } => self.handle_transfer(now_us, position, host),
             Message::Removal(removal) => self.handle_removal_notice(sender, &removal, host),

@@ -201,7 +201,7 @@ impl Replica {
             // Entry 0 dates no member that joined after this log's end.
             let may_have_deleted = |status: &Status| status.position.length == 0 && status.deletion_watermark.is_some();
             if statuses().any(may_have_deleted) { LossCause::PossiblyDeleted } else { LossCause::DamagedDisks }
-        } else if self.find_quorum_without_watermarks(&[], host, |_| true).is_none() {
+        } else if self.find_quorum_without_watermarks(host, |_| true).is_none() {
             LossCause::DamagedDisks
         } else {
             LossCause::PossiblyDeleted

@@ -1,7 +1,6 @@
 //! Which of a candidate's answers support it, and which quorum they form.
 
 use arrayvec::ArrayVec;
-use framelog_protocol::NodeId;
 
 use super::Replica;
 use super::candidate::MAX_ANSWER_COUNT;
@@ -18,18 +17,14 @@ impl Replica {
 
     /// Returns the strongest quorum among this replica and the answers selected by `predicate`.
     pub(super) fn find_quorum(&self, host: &impl Host, predicate: impl Fn(&Answer) -> bool) -> Option<Quorum> {
-        let undated_answers = self.get_answers().iter().filter(|answer| self.get_deletion(answer) == Deletion::Undated);
-        let undated_ids: ArrayVec<_, MAX_ANSWER_COUNT> =
-            undated_answers.map(|answer| answer.member.id.node_id).collect();
         // A node that may have deleted the room is not even the third one of a recovery by all: one log may be a backup's.
         let is_usable = |answer: &Answer| predicate(answer) && self.get_deletion(answer) != Deletion::Possible;
-        self.find_quorum_without_watermarks(&undated_ids, host, is_usable)
+        self.find_quorum_without_watermarks(host, is_usable)
     }
 
-    /// Like [`Self::find_quorum`], as if no node had deleted a tombstone. `undated_ids` have no log.
+    /// Like [`Self::find_quorum`], as if no node had deleted a tombstone.
     pub(super) fn find_quorum_without_watermarks(
         &self,
-        undated_ids: &[NodeId],
         host: &impl Host,
         predicate: impl Fn(&Answer) -> bool,
     ) -> Option<Quorum> {
@@ -38,12 +33,12 @@ impl Replica {
             self.get_answers().iter().filter(|answer| predicate(answer)).chain([&own_answer]).collect();
         let counts_successors = self.is_log_generation(self.get_highest_ballot());
         let (forgotten_ids, counts_unknown_boots) = (self.get_forgotten_ids(), self.is_rival_generation_excluded());
-        let options = QuorumOptions { forgotten_ids, counts_successors, counts_unknown_boots, undated_ids };
+        let options = QuorumOptions { forgotten_ids, counts_successors, counts_unknown_boots };
         find_quorum(&self.get_deciding_configuration()?, options, &supporters)
     }
 
     /// Returns whether the node of `answer` may have deleted the room's tombstone. No other answer affects that.
-    fn get_deletion(&self, Answer { member, status, .. }: &Answer) -> Deletion {
+    pub(super) fn get_deletion(&self, Answer { member, status, .. }: &Answer) -> Deletion {
         let voters = self.get_members().filter(|voter| voter.id.node_id == member.id.node_id);
         let covered_voters = voters.filter(|voter| status.covers(voter.id));
         let deletions = covered_voters.map(|voter| Deletion::from_status(status, voter.id, &self.log));

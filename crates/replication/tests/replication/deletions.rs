@@ -218,6 +218,51 @@ fn two_logs_pause_after_a_power_loss_if_the_third_node_may_have_deleted_the_room
     cut_power_with_two_logs(true).assert_not_revived();
 }
 
+/// Node 2 never receives the room. It reboots while one of the other two is down, and then deletes a later tombstone.
+#[test]
+fn two_logs_recover_beside_a_node_that_one_of_them_has_polled_before_its_deletions() {
+    for (running_index, stopped_index) in [(0, 1), (1, 0)] {
+        for are_all_rebooted in [false, true] {
+            let mut simulation = start_without_third_voter(3, true);
+            simulation.isolate(stopped_index);
+            simulation.cut_power(2);
+            simulation.wait_until(|simulation| simulation.world.get_leaders().count() == 0);
+            simulation.set_link_down(running_index, 2, false);
+            simulation.run_for(1000);
+            simulation.world.expire_room(2);
+            simulation.world.expire_other_room(2);
+            let is_rebooted = |index: &usize| are_all_rebooted || *index == stopped_index;
+            (0..3).filter(is_rebooted).for_each(|index| simulation.cut_power(index));
+            (0..3).for_each(|index| simulation.reconnect(index));
+            simulation.wait_until_settled();
+            simulation.world.expire_room(2);
+            assert!(matches!(simulation.world.get_node(2).slot, Slot::Empty), "a voter's tombstone is not deletable");
+        }
+    }
+}
+
+/// Node 2 has told the paused node 1 that it has nothing of the room, and has then finished the match with node 0.
+#[test]
+fn a_node_that_has_deleted_the_room_ignores_a_late_request_to_record_its_absence() {
+    let mut simulation = start_without_third_voter(3, true);
+    simulation.isolate(0);
+    simulation.cut_power(1);
+    simulation.set_link_down(1, 2, false);
+    simulation.wait_until(|simulation| simulation.get_replica(1).has_answer(simulation.world.get_member(2).id));
+    simulation.freeze(1);
+    let backup_record_count = simulation.get_record_count(0);
+    simulation.set_link_down(0, 2, false);
+    simulation.fail_over(1);
+    simulation.isolate(0);
+    simulation.world.expire_room(2);
+    simulation.is_paused[1] = false;
+    simulation.set_link_down(1, 2, false);
+    simulation.run_for(1000);
+    simulation.restart(0, backup_record_count);
+    simulation.reconnect(0);
+    simulation.assert_not_revived();
+}
+
 #[test]
 fn a_move_to_a_node_that_keeps_deleting_tombstones_needs_no_election_and_no_frame() {
     let mut simulation = start_with_old_watermarks(4);
@@ -252,7 +297,7 @@ fn two_logs_recover_beside_a_backup_from_before_its_node_joined_the_room() {
 }
 
 /// Returns an unsettled room whose entry 0 has no time for node 2, as earlier releases wrote it. Nodes 0 and 1 have that entry.
-fn start_room_of_earlier_release() -> Simulation {
+pub fn start_room_of_earlier_release() -> Simulation {
     let replace_undated_time = |bytes: &mut Arc<[u8]>| {
         let encoded_time = [[0xff; 9].as_slice(), &[1]].concat();
         if let Some(index) = bytes.windows(10).rposition(|window| window == encoded_time) {
@@ -268,9 +313,23 @@ fn start_room_of_earlier_release() -> Simulation {
 }
 
 #[test]
-fn two_logs_of_an_earlier_release_recover_beside_an_undated_node_that_has_deleted_tombstones() {
+fn two_logs_of_an_earlier_release_recover_only_once_an_undated_node_with_a_watermark_has_an_empty_disk() {
     let mut simulation = start_room_of_earlier_release();
     simulation.world.expire_other_room(2);
+    (0..3).for_each(|index| simulation.cut_power(index));
+    simulation.reconnect(2);
+    simulation.assert_not_revived();
+    simulation.restart_with(2, |node| {
+        // The disk has no record of the room, and `restart` empties only one that loses a record.
+        node.host.synced_count = 1;
+        node.restart(0);
+    });
+    simulation.wait_until_settled();
+}
+
+#[test]
+fn two_logs_of_an_earlier_release_recover_beside_an_undated_node_without_a_watermark() {
+    let mut simulation = start_room_of_earlier_release();
     (0..3).for_each(|index| simulation.cut_power(index));
     simulation.reconnect(2);
     simulation.wait_until_settled();
@@ -301,13 +360,31 @@ fn an_undated_node_elects_no_stale_log_of_an_earlier_release_even_with_a_player(
     simulation.assert_not_revived();
 }
 
-/// The answers equal those in [`two_logs_of_an_earlier_release_recover_beside_an_undated_node_that_has_deleted_tombstones`].
+/// The answers equal those of two intact logs beside a node that has never received the room.
 #[test]
-#[should_panic(expected = "a leader lacked entries")]
-fn known_issue_a_backup_and_a_stale_log_do_not_revive_an_undated_room_of_an_earlier_release() {
+fn a_backup_and_a_stale_log_do_not_revive_an_undated_room_of_an_earlier_release() {
     let (mut simulation, backup_record_count) = delete_room_of_earlier_release();
     simulation.restart(0, backup_record_count);
     simulation.cut_power(1);
     (0..3).for_each(|index| simulation.reconnect(index));
+    simulation.assert_not_revived();
+}
+
+/// Node 2 has finished the match with node 0, and has drained. The answers equal those of two intact logs after its drain.
+#[test]
+#[should_panic(expected = "a leader lacked entries")]
+fn known_issue_a_backup_and_a_stale_log_do_not_revive_a_room_whose_third_node_has_drained() {
+    let mut simulation = start_with_old_watermarks(3);
+    let backup_record_count = simulation.get_record_count(0);
+    simulation.isolate(1);
+    simulation.play_frames(10);
+    simulation.freeze(2);
+    simulation.restart(0, backup_record_count);
+    simulation.cut_power(1);
+    for index in 0..2 {
+        simulation.world.update_node(index, |node| node.host.have_forgotten_nodes_left = true);
+        simulation.world.forget_node(index, 2);
+    }
+    simulation.set_link_down(0, 1, false);
     simulation.assert_not_revived();
 }

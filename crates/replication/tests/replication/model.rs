@@ -12,7 +12,7 @@ use std::ops::Range;
 use framelog_replication::{BLOCK_ENTRY_COUNT, Replica};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use crate::deletions::start_without_third_voter;
+use crate::deletions::{start_room_of_earlier_release, start_without_third_voter};
 use crate::late_boots::start_recovery_of_uncommitted_move;
 use crate::markers::{commit_on_copy, relocate_leader};
 use crate::node::{CREATION_TIME, Node, Slot, get_node_index};
@@ -60,6 +60,10 @@ enum Prologue {
     UndatedEmptyVoter,
     /// The creator had not heard node 2, which has the room. Node 1 lacks one committed frame.
     UndatedVoter,
+    /// Node 2 has received nothing. It has stored that at the request of node 1, which has rebooted.
+    RecordedAbsence,
+    /// An earlier release has recorded no time for node 2, which has the room. Node 1 lacks one committed frame.
+    EarlierRelease,
 }
 
 impl Prologue {
@@ -67,19 +71,27 @@ impl Prologue {
         let mut simulation = match self {
             Self::None => return World::new(node_count),
             Self::LaggingFollower => Simulation::new(node_count, 0),
-            Self::EmptyVoter => start_without_third_voter(node_count, true),
+            Self::EarlierRelease => start_room_of_earlier_release(),
+            Self::EmptyVoter | Self::RecordedAbsence => start_without_third_voter(node_count, true),
             Self::UndatedEmptyVoter | Self::UndatedVoter => start_without_third_voter(node_count, false),
             Self::RelocatedVoter => commit_on_copy(),
             Self::RecoveryOfUncommittedMove | Self::PromisesForUncommittedMove => start_recovery_of_uncommitted_move(),
             Self::RelocationAndKills | Self::RelocationAndReboot => relocate_leader(),
         };
         match self {
-            Self::LaggingFollower | Self::UndatedVoter => {
+            Self::LaggingFollower | Self::UndatedVoter | Self::EarlierRelease => {
                 simulation.is_player_connected = false;
                 simulation.reconnect(2);
                 simulation.wait_until_settled();
                 simulation.isolate(1);
                 simulation.play_frames(1);
+            }
+            Self::RecordedAbsence => {
+                simulation.isolate(0);
+                simulation.cut_power(1);
+                simulation.set_link_down(1, 2, false);
+                simulation.wait_until(|simulation| matches!(simulation.world.get_node(2).slot, Slot::Tombstone(_)));
+                simulation.run_for(10);
             }
             Self::RelocationAndKills => (1..3).for_each(|index| simulation.kill(index)),
             Self::RelocationAndReboot => simulation.cut_power(1),
@@ -696,6 +708,11 @@ define_checks! {
     expiry_beside_checkpoint: 3, { proposal_count: 1, expiry_count: 2, partition_count: 1, initial_flush_mask: 0b001, initial_side_mask: 0b100 };
     expiry_and_old_disk: 3, { prologue: Prologue::LaggingFollower, expiry_count: 1, restart_count: 1, markers: Markers::KeptOrLost, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010 };
     expiry_of_undated_voter: 3, { prologue: Prologue::UndatedVoter, expiry_count: 2, partition_count: 1, initial_side_mask: 0b010 };
+    expiry_in_an_earlier_release: 3, { prologue: Prologue::EarlierRelease, expiry_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010 };
+    expiry_after_a_recorded_absence: 3, { prologue: Prologue::RecordedAbsence, proposal_count: 1, expiry_count: 1, partition_count: 1, initial_side_mask: 0b010 };
+    recorded_absence: 3, { prologue: Prologue::RecordedAbsence, other_expiry_count: 1, restart_count: 1, partition_count: 1, initial_side_mask: 0b110 };
+    #[ignore = "minutes"]
+    deep_recorded_absence: 3, { prologue: Prologue::RecordedAbsence, expiry_count: 1, restart_count: 1, disk_fault_count: 1, partition_count: 1, initial_side_mask: 0b010 };
     expiry_after_a_move: 4, { has_old_watermarks: true, replacement_count: 1, expiry_count: 1, partition_count: 1, initial_side_mask: 0b0010 };
     move_to_node_with_watermark: 4, { has_old_watermarks: true, replacement_count: 1, other_expiry_count: 1, partition_count: 1 };
     late_voter: 3, { prologue: Prologue::EmptyVoter, other_expiry_count: 1, partition_count: 2, initial_side_mask: 0b100 };
