@@ -50,7 +50,7 @@ impl framelog_archive::Host for Context<'_> {
         let open_prefix = |room_id| Some((room_id, self.host.open_committed_stream(room_id)?));
         match self.host.has_replica(record_id) {
             true => Some((record_id, self.host.open_entry_stream(record_id)?)),
-            false => iter_related_ids(record_id).find_map(open_prefix),
+            false => iter_related_ids(record_id).filter(|id| self.host.has_replica(*id)).find_map(open_prefix),
         }
     }
 
@@ -105,6 +105,10 @@ impl State {
             crate::players::log_lagging_players(room_id, room.history.get_settings().tick_hz, &report);
         }
         let replica_ids = Vec::from_iter(room.replicas.iter().map(|member| member.id));
+        if room.leader.is_none() {
+            // The replica may be from an earlier run.
+            self.result_checks.mark_unchecked(room_id);
+        }
         self.archive.insert_room(self.now_us, room_id, encode_result(room_id, room), &replica_ids);
         self.index_record(room_id);
     }
@@ -115,6 +119,7 @@ impl State {
         }
         self.archive.advance(context.now_us, context, self.membership.get_view());
         while let Some(room_id) = self.archive.poll_copied_room() {
+            self.result_checks.mark_unchecked(room_id);
             self.index_record(room_id);
         }
         for ((room_id, offset, _), caller) in std::mem::take(&mut self.pending_reads) {
@@ -135,7 +140,10 @@ impl State {
         }
         let (replay_size, has_hung_disk) =
             (self.archive.get_replay_size(context, room_id), self.archive.has_hung_disk());
-        Some(Reply::Room { info: Box::new(info), replay_size, is_current: true, has_hung_disk })
+        // A record outlives the registry's row until the object store has it.
+        let is_unchecked = !self.archive.awaits_export(room_id)
+            && (self.result_checks.is_unchecked(room_id) || self.archive.get_lifetime_us(room_id) == Some(0));
+        Some(Reply::Room { info: Box::new(info), replay_size, is_current: !is_unchecked, has_hung_disk })
     }
 
     /// Returns the reply, unless it is sent once the disk has been read.

@@ -9,6 +9,7 @@ use std::collections::{BTreeSet, VecDeque};
 
 use framelog_metadata::{MAX_ROOM_BATCH_COUNT, Request, RequestResult, Response, Retention, RoomStatus};
 use framelog_protocol::{EndReason, RoomId};
+use rustc_hash::FxHashSet;
 
 use crate::archived_result::decode_result;
 use crate::lost_rooms::find_lost_room_id;
@@ -39,6 +40,8 @@ pub(crate) struct ResultChecks {
     checked_ids: Vec<RoomId>,
     /// An operator has expired results since that request was made.
     is_check_outdated: bool,
+    /// The records from an earlier run or from another node, until their first check is answered.
+    unchecked_ids: FxHashSet<RoomId>,
     /// The records that are deleted as soon as the object store has them.
     overdue_export_ids: BTreeSet<RoomId>,
 }
@@ -64,6 +67,16 @@ impl ResultChecks {
 
     pub fn add_restored_record(&mut self, now_us: u64, record_id: RoomId, lifetime_us: u64) {
         self.restored.insert((get_due_s(now_us + lifetime_us, 0), record_id));
+        self.mark_unchecked(record_id);
+    }
+
+    pub fn mark_unchecked(&mut self, record_id: RoomId) {
+        self.unchecked_ids.insert(record_id);
+    }
+
+    /// Returns whether the registry may have closed the room before the record's scheduled check.
+    pub fn is_unchecked(&self, record_id: RoomId) -> bool {
+        self.unchecked_ids.contains(&record_id) || !self.outdated_schedules.is_empty()
     }
 
     pub fn check_all_records(&mut self) {
@@ -133,7 +146,10 @@ impl State {
     pub fn handle_check_result(&mut self, context: &mut Context, result: RequestResult) {
         let record_ids = std::mem::take(&mut self.result_checks.checked_ids);
         let statuses = match result {
-            Ok(Response::RoomStatuses(statuses)) => statuses,
+            Ok(Response::RoomStatuses(statuses)) => {
+                record_ids.iter().for_each(|record_id| _ = self.result_checks.unchecked_ids.remove(record_id));
+                statuses
+            }
             _ => vec![(RoomStatus::Unregistered, 0); record_ids.len()],
         };
         self.archive.set_time(context.now_us);

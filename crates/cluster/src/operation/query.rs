@@ -170,6 +170,17 @@ impl RoomQuery {
             }
     }
 
+    /// Returns whether the registry must say if a result has expired, because none of its holders knows. The result is
+    /// served without an answer after [`READ_TIMEOUT_US`], and a download that has begun goes on.
+    fn awaits_expiry_check(&self, round: &Round, context: &Context) -> bool {
+        let is_checked =
+            |reply: &Reply| matches!(reply, Reply::Room { info, is_current: true, .. } if info.has_ended());
+        !matches!(self.kind, QueryKind::Locate | QueryKind::Replay { offset: 1.. })
+            && self.registry_result.is_none()
+            && context.now_us < self.started_us + READ_TIMEOUT_US
+            && !round.iter_replies().any(|(_, reply)| is_checked(reply))
+    }
+
     fn get_timeout_reason(&self, view: &View) -> UnavailableReason {
         let node_ids = self.paused_replicas.iter().map(|replica| replica.id.node_id);
         let down_ids = node_ids.filter(|id| view.get_entry(*id).is_none_or(|entry| entry.state == NodeState::Down));
@@ -247,6 +258,10 @@ impl RoomQuery {
             }
         }
         let info = info.clone();
+        if info.has_ended() && self.awaits_expiry_check(round, context) {
+            self.ask_registry(round, context);
+            return None;
+        }
         if matches!(self.kind, QueryKind::Segment(_)) && !info.has_ended() {
             let descriptions = get_descriptions().map(|(holder, other, ..)| (holder, other.frame_count)).collect();
             if let QueryKind::Segment(read) = &mut self.kind {
