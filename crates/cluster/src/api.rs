@@ -159,6 +159,8 @@ pub struct ResultPage {
     pub is_complete: bool,
     /// A room is lost, a result has expired before this cursor returned it, or the registry has been rebuilt.
     pub has_gap: bool,
+    /// `has_gap` has another cause than `lost_room_ids`.
+    pub has_missed_results: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

@@ -317,6 +317,8 @@ pub struct FeedPage {
     pub has_more: bool,
     /// A room is lost, a result has expired before the cursor reached it, or the cursor is from before a sweep.
     pub has_gap: bool,
+    /// `has_gap` has another cause than `lost_rooms`.
+    pub has_missed_rows: bool,
     /// False during a sweep.
     pub is_complete: bool,
 }

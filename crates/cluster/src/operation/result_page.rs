@@ -40,7 +40,7 @@ impl ResultPageQuery {
         let (deadlines, deferred_count) = (PageDeadlines::new(now_us), cursor.deferred_room_ids.len());
         let mut lookup = BatchLookup::new(LookupGoal::Result, deadlines.lookup_us);
         lookup.add_rooms(cursor.deferred_room_ids.drain(..deferred_count.min(MAX_ROOM_BATCH_COUNT)));
-        let (has_gap, untried_count) = (std::mem::take(&mut cursor.has_gap), cursor.deferred_room_ids.len());
+        let (has_missed_results, untried_count) = (std::mem::take(&mut cursor.has_gap), cursor.deferred_room_ids.len());
         let (rooms, lost_room_ids) = (Vec::new(), Vec::new());
         Self {
             request_id,
@@ -48,7 +48,15 @@ impl ResultPageQuery {
             limit,
             step: Step::Lookup,
             lookup,
-            page: ResultPage { rooms, lost_room_ids, cursor, has_more: true, is_complete: false, has_gap },
+            page: ResultPage {
+                rooms,
+                lost_room_ids,
+                cursor,
+                has_more: true,
+                is_complete: false,
+                has_gap: false,
+                has_missed_results,
+            },
             deferred_count,
             untried_count,
             missing_room_ids: Vec::new(),
@@ -71,7 +79,7 @@ impl ResultPageQuery {
         let page = &mut self.page;
         page.lost_room_ids.extend(feed.lost_rooms);
         // Results go on expiring while the first page is filled, which is no gap yet.
-        page.has_gap |= feed.has_gap && !self.is_first_page || !page.lost_room_ids.is_empty();
+        page.has_missed_results |= feed.has_missed_rows && !self.is_first_page;
         (page.cursor.position, page.has_more, page.is_complete) = (Some(feed.cursor), feed.has_more, feed.is_complete);
         self.lookup.add_rooms(feed.ended_rooms);
         self.has_read_feed = true;
@@ -103,7 +111,7 @@ impl ResultPageQuery {
         let mut suspect_room_ids = Vec::new();
         for (room_id, (status, _)) in self.missing_room_ids.drain(..statuses.len()).zip(statuses) {
             match status {
-                RoomStatus::Closed => self.page.has_gap |= !self.is_first_page,
+                RoomStatus::Closed => self.page.has_missed_results |= !self.is_first_page,
                 // Its loss has a row of its own in the feed.
                 RoomStatus::Lost => self.page.has_more = true,
                 _ => suspect_room_ids.push(room_id),
@@ -116,6 +124,7 @@ impl ResultPageQuery {
         self.page.has_more &= deferred_count < MAX_DEFERRED_COUNT;
         self.page.has_more |= self.untried_count > 0 && deferred_count < self.deferred_count;
         self.page.is_complete &= !self.page.has_more && deferred_count == 0;
+        self.page.has_gap = self.page.has_missed_results || !self.page.lost_room_ids.is_empty();
         let page = ResultPage { rooms: std::mem::take(&mut self.page.rooms), ..self.page.clone() };
         let (request_id, response) = (self.request_id, ApiResponse::Results(page));
         Outcome::ResponseWithMissingRooms { request_id, response, missing_room_ids: suspect_room_ids }

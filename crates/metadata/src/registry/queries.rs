@@ -117,10 +117,11 @@ impl Registry {
         }
         let next_row_sequence = rows.next().map(|(sequence, _)| *sequence);
         let next_sequence = next_row_sequence.unwrap_or(self.feed.header.next_sequence);
-        let has_missed_rows =
-            |cursor: FeedCursor| cursor.lineage_id != lineage_id || first_sequence + retained_count < next_sequence;
+        let has_missed_rows = cursor
+            .is_some_and(|cursor| cursor.lineage_id != lineage_id || first_sequence + retained_count < next_sequence);
         FeedPage {
-            has_gap: cursor.is_some_and(has_missed_rows) || !lost_rooms.is_empty(),
+            has_gap: has_missed_rows || !lost_rooms.is_empty(),
+            has_missed_rows,
             ended_rooms,
             lost_rooms,
             cursor: FeedCursor { lineage_id, next_sequence },

@@ -3,6 +3,7 @@
 use axum::body::Body;
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse, RoomInfo};
 use framelog_protocol::RoomId;
+use futures_util::future::try_join_all;
 use serde_json::{Value, json};
 use tokio::time::{Duration, Instant, timeout_at};
 
@@ -14,6 +15,9 @@ use crate::bucket::Bucket;
 
 /// A node answers within 4 s, and every request within 5 s.
 pub(super) const REQUEST_TIMEOUT: Duration = Duration::from_millis(4900);
+
+/// The lost rooms of one page of the feed, which are all read from the bucket at once.
+pub(super) const MAX_BUCKET_READ_COUNT: usize = 64;
 
 #[derive(Clone, Copy)]
 pub(super) enum RoomPart {
@@ -50,13 +54,32 @@ async fn read_from_bucket<T>(
     let Some(bucket) = state.bucket.as_ref().filter(|_| error.may_hide_result()) else { return Err(error) };
     match timeout_at(start + REQUEST_TIMEOUT, read(bucket)).await {
         Ok(Ok(value)) => value.ok_or(error),
-        _ if !error.is_not_found() => Err(error),
-        _ => {
-            let message =
-                "no server has the room, and the object store of --archive-url, which may have it, does not answer";
-            Err(HttpError::from_unavailable("archive_unavailable", message, 1))
-        }
+        _ if !error.denies_result() => Err(error),
+        _ => Err(create_outage_error()),
     }
+}
+
+fn create_outage_error() -> HttpError {
+    let message = "no server has the room, and the object store of --archive-url, which may have it, does not answer";
+    HttpError::from_unavailable("archive_unavailable", message, 1)
+}
+
+/// Removes the rooms that the bucket has from `lost_room_ids`, and returns them. It is for a request from `start`.
+pub(super) async fn take_exported_rooms(
+    state: &ApiState,
+    start: Instant,
+    lost_room_ids: &mut Vec<RoomId>,
+) -> Result<Vec<RoomResponse>, HttpError> {
+    let Some(bucket) = &state.bucket else { return Ok(Vec::new()) };
+    let read_room = async |room_id| -> anyhow::Result<Option<RoomResponse>> {
+        let room = bucket.read_room(room_id).await?.map(|document| RoomPart::Room.select_from_document(document));
+        Ok(room.map(serde_json::from_value).transpose()?)
+    };
+    let reads = try_join_all(lost_room_ids.iter().copied().map(read_room));
+    let Ok(Ok(rooms)) = timeout_at(start + REQUEST_TIMEOUT, reads).await else { return Err(create_outage_error()) };
+    let mut results = rooms.iter();
+    lost_room_ids.retain(|_| results.next().is_some_and(Option::is_none));
+    Ok(rooms.into_iter().flatten().collect())
 }
 
 /// Returns `part` of the room with which a node answers `request`.

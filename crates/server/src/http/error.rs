@@ -29,13 +29,14 @@ impl HttpError {
         error
     }
 
-    pub fn is_not_found(&self) -> bool {
-        self.status == StatusCode::NOT_FOUND
+    /// Returns whether the error says that the room has no result, and will have none.
+    pub fn denies_result(&self) -> bool {
+        [StatusCode::NOT_FOUND, StatusCode::GONE].contains(&self.status)
     }
 
     /// Returns whether the room may have ended, although the cluster cannot show that.
     pub fn may_hide_result(&self) -> bool {
-        [StatusCode::NOT_FOUND, StatusCode::GONE, StatusCode::SERVICE_UNAVAILABLE].contains(&self.status)
+        self.denies_result() || self.status == StatusCode::SERVICE_UNAVAILABLE
     }
 
     pub fn from_unavailable(code: &str, message: impl ToString, retry_after_s: u32) -> Self {

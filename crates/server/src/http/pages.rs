@@ -10,8 +10,10 @@ use axum::{Extension, Json};
 use base64::Engine;
 use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use framelog_cluster::{ApiRequest, ApiResponse, FeedCursor};
+use tokio::time::Instant;
 
 use super::ApiState;
+use super::archived::{MAX_BUCKET_READ_COUNT, take_exported_rooms};
 use super::error::HttpError;
 use super::namespaces::KeyNamespace;
 use super::request::{decode_body, decode_body_with_limit, decode_query};
@@ -67,27 +69,29 @@ pub(super) async fn read_results(
     let cursor =
         parse_cursor(request.cursor, |text| FeedCursor::decode(&URL_SAFE_NO_PAD.decode(text).ok()?, now_unix_ms))?;
     let limit = request.limit.unwrap_or(DEFAULT_PAGE_LIMIT);
-    match state
-        .choose_thread()
-        .call_api(namespace.clone().wrap_request(ApiRequest::ReadResults { cursor, limit }))
-        .await
-    {
-        ApiResponse::Results(page) => Ok(Json(ReadResultsResponse {
-            // A cursor can name rooms, and its caller can forge it.
-            rooms: page
-                .rooms
-                .into_iter()
-                .filter(|room| namespace.can_access(&room.namespace))
-                .map(Into::into)
-                .collect(),
-            lost_rooms: page.lost_room_ids.iter().map(ToString::to_string).collect(),
-            next_cursor: URL_SAFE_NO_PAD.encode(page.cursor.encode()),
-            has_more: page.has_more,
-            is_complete: page.is_complete,
-            has_gap: page.has_gap,
-        })),
-        response => Err(convert_to_error(response)),
+    let start = Instant::now();
+    let read_page = async |limit| {
+        let request = namespace.clone().wrap_request(ApiRequest::ReadResults { cursor: cursor.clone(), limit });
+        match state.choose_thread().call_api(request).await {
+            ApiResponse::Results(page) => Ok(page),
+            response => Err(convert_to_error(response)),
+        }
+    };
+    let mut page = read_page(limit).await?;
+    if state.bucket.is_some() && page.lost_room_ids.len() > MAX_BUCKET_READ_COUNT {
+        page = read_page(MAX_BUCKET_READ_COUNT).await?;
     }
+    let exported_rooms = take_exported_rooms(&state, start, &mut page.lost_room_ids).await?;
+    // A cursor can name rooms, and its caller can forge it.
+    let rooms = page.rooms.into_iter().filter(|room| namespace.can_access(&room.namespace));
+    Ok(Json(ReadResultsResponse {
+        rooms: rooms.map(Into::into).chain(exported_rooms).collect(),
+        lost_rooms: page.lost_room_ids.iter().map(ToString::to_string).collect(),
+        next_cursor: URL_SAFE_NO_PAD.encode(page.cursor.encode()),
+        has_more: page.has_more,
+        is_complete: page.is_complete,
+        has_gap: page.has_missed_results || !page.lost_room_ids.is_empty(),
+    }))
 }
 
 pub(super) async fn expire_results(

@@ -25,7 +25,7 @@ fn start_store(directory: &Path) -> ChildProcess {
     ChildProcess::spawn(command, &[]).expect("weed is on the path")
 }
 
-fn start_servers_with_store() -> LocalCluster {
+fn start_servers_with_store(server_count: usize) -> LocalCluster {
     let server_arguments =
         vec!["--archive-url=s3://replays/eu".into(), format!("--retention-s={}", RETENTION.as_secs())];
     let variables = [
@@ -37,8 +37,12 @@ fn start_servers_with_store() -> LocalCluster {
         ("NO_PROXY", "127.0.0.1"),
     ];
     let server_variables = variables.map(|(name, value)| (name.to_owned(), value.to_owned())).into();
-    LocalCluster::start(ClusterOptions { server_arguments, server_variables, ..ClusterOptions::new(PROGRAM, 3) })
-        .unwrap()
+    LocalCluster::start(ClusterOptions {
+        server_arguments,
+        server_variables,
+        ..ClusterOptions::new(PROGRAM, server_count)
+    })
+    .unwrap()
 }
 
 fn wait_for_exports(cluster: &LocalCluster, record_count: usize) {
@@ -61,7 +65,7 @@ fn get_error_code(cluster: &LocalCluster, room_id: &str) -> Value {
 fn store_is_down_for_longer_than_the_retention_and_then_all_servers_are_wiped() {
     let directory = tempfile::tempdir().unwrap();
     let store = start_store(directory.path());
-    let mut cluster = start_servers_with_store();
+    let mut cluster = start_servers_with_store(3);
     let mut rooms = create_ended_rooms(&cluster, 10);
     wait_for_exports(&cluster, 10);
     assert_eq!(get_error_code(&cluster, "00000000000000ff"), "room_not_found");
@@ -95,4 +99,44 @@ fn store_is_down_for_longer_than_the_retention_and_then_all_servers_are_wiped() 
         serde_json::from_slice(&fetch_body(&api, 1, &format!("/v1/rooms/{}/timeline", large_match.room_id))).unwrap();
     assert_eq!(timeline["events"][0]["type"], "created");
     assert_eq!(read_metric_sum(&cluster, 0, "archived_rooms"), 0.0);
+}
+
+#[test]
+#[ignore = "needs weed"]
+fn the_feed_delivers_an_exported_result_whose_three_disks_are_lost() {
+    let directory = tempfile::tempdir().unwrap();
+    let store = start_store(directory.path());
+    let mut cluster = start_servers_with_store(6);
+    let api = Api::new(&cluster);
+    let room_id = create_room(&api, 0, json!({"seat_count": 2, "tick_hz": 60, "input_bytes": 4})).room_id;
+    end_room(&api, 0, &room_id);
+    let room = fetch_ended_room(&api, 0, &room_id);
+    let count_records = |name| Vec::from_iter((0..6).map(|index| read_metric_sum(&cluster, index, name)));
+    wait_until("three servers have the record, and have exported it", || {
+        count_records("archived_rooms").iter().sum::<f64>() >= 3.0 && count_records("unexported_replays") == [0.0; 6]
+    });
+    let record_counts = count_records("archived_rooms");
+    let holder_indices = Vec::from_iter((0..6).filter(|&index| record_counts[index] > 0.0));
+    holder_indices.iter().for_each(|&index| cluster.kill_server(index));
+    let empty_disk = RestartDisk { state: DiskState::Empty, snapshot_id: 0 };
+    holder_indices.iter().for_each(|&index| cluster.start_server(index, empty_disk).unwrap());
+    cluster.wait_until_ready().unwrap();
+
+    let read_feed = || crate::support::call_api(&cluster, 0, "/v1/results/read", Some(json!({}))).1;
+    let mut page = Value::Null;
+    wait_until("the feed is complete", || {
+        page = read_feed();
+        page["is_complete"] == true
+    });
+    assert_eq!((&page["lost_rooms"], &page["has_gap"]), (&json!([]), &json!(false)));
+    assert_eq!(page["rooms"][0]["room_id"], room_id);
+    assert_served(&cluster, &[0], &[room]);
+
+    drop(store);
+    wait_until("the room and the feed name the store's outage", || {
+        let page = read_feed();
+        let codes = [get_error_code(&cluster, &room_id), page["error"]["code"].clone()];
+        assert!(codes[0] != "room_lost" && page["lost_rooms"][0].is_null(), "{codes:?}, {page}");
+        codes == ["archive_unavailable"; 2]
+    });
 }
