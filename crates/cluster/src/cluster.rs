@@ -19,6 +19,7 @@ use crate::creation_request::validate_creation;
 use crate::handshake::{Greeting, Handshake};
 use crate::message::{Context, Message, Outbox};
 use crate::migration::earlier_cluster::EarlierCluster;
+use crate::migration::upgrade_time::UpgradeTime;
 use crate::operation::{
     ControlRequest, ExpiryRequest, OperatorCommand, QueryKind, ResultPageQuery, RoomCreation, RoomPageQuery, RoomQuery,
     SegmentRead, ServerQuery, StatusQuery,
@@ -295,10 +296,8 @@ impl Cluster {
         self.state.sweep.earlier_cluster = EarlierCluster::open(file_system, directory)?;
         let earlier_cluster_id = self.state.sweep.earlier_cluster.as_ref().map(|cluster| cluster.cluster_id);
         self.state.membership.affiliation.set_earlier_cluster_id(earlier_cluster_id);
-        let read_clock_ms = |cluster: &EarlierCluster| {
-            cluster.read_or_store_upgrade_clock_ms(file_system, self.state.archive.get_clock_ms())
-        };
-        self.state.sweep.upgrade_clock_ms = self.state.sweep.earlier_cluster.as_ref().map(read_clock_ms).transpose()?;
+        let first_clock_ms = earlier_cluster_id.map(|_| self.state.archive.get_clock_ms());
+        self.state.sweep.upgrade_time = UpgradeTime::open(file_system, directory, first_clock_ms)?;
         let earlier_members = self.state.sweep.earlier_cluster.as_ref().map(|cluster| cluster.members.clone());
         self.state
             .membership

@@ -8,17 +8,14 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use framelog_file_queue::{Cost, FileQueue, Priority};
-use framelog_fs::{FileSystem, ignore_not_found, write_file_atomically};
+use framelog_fs::{FileSystem, ignore_not_found};
 use framelog_protocol::{Member, NodeId, RoomId, ServerId, Zone};
 
-use crate::state_file::{decode_state_file, encode_state_file, read_state_file};
+use crate::state_file::{decode_state_file, read_state_file};
 
 const MEMBER_FILE_NAME: &str = "members";
 /// It has a subset of the members, so it adds nothing.
 const VOTER_FILE_NAME: &str = "voters";
-/// The retention clock at the first start of this release.
-const UPGRADE_FILE_NAME: &str = "upgrade";
-const UPGRADE_FILE_VERSION: u8 = 1;
 /// The variant index of a member that has left after a complete drain.
 const HANDED_OVER: u32 = 2;
 
@@ -69,27 +66,10 @@ impl EarlierCluster {
         })
     }
 
-    /// Returns the retention clock at the first start of this release, and stores `clock_ms` as that if it is this one.
-    pub fn read_or_store_upgrade_clock_ms(&self, file_system: &dyn FileSystem, clock_ms: i64) -> io::Result<i64> {
-        let path = self.directory.join(UPGRADE_FILE_NAME);
-        if let Some((UPGRADE_FILE_VERSION, fields)) =
-            read_state_file(file_system, &path)?.as_deref().and_then(decode_state_file)
-            && let Ok(stored_ms) = postcard::from_bytes(fields)
-        {
-            return Ok(stored_ms);
-        }
-        let bytes = encode_state_file(UPGRADE_FILE_VERSION, &clock_ms);
-        // A server must start on a full disk.
-        if let Err(error) = write_file_atomically(file_system.unlock_reserve().unwrap_or(file_system), &path, &bytes) {
-            tracing::warn!(path = %path.display(), %error, "cannot store the time of the upgrade");
-        }
-        Ok(clock_ms)
-    }
-
     /// A later sweep must not await these servers.
     pub fn delete_files(self, file_queue: &mut FileQueue) {
         file_queue.submit(Priority::Flush, Cost { byte_count: 0, sync_count: 1 }, move |file_system| {
-            for path in [MEMBER_FILE_NAME, VOTER_FILE_NAME, UPGRADE_FILE_NAME].map(|name| self.directory.join(name)) {
+            for path in [MEMBER_FILE_NAME, VOTER_FILE_NAME].map(|name| self.directory.join(name)) {
                 if let Err(error) = ignore_not_found(file_system.remove_file(&path)) {
                     tracing::warn!(path = %path.display(), %error, "cannot delete a file of an earlier release");
                 }

@@ -15,6 +15,7 @@ use crate::host::{Host, list_client_addresses, list_token_addresses};
 use crate::lost_rooms::{decode_lost_origin, find_longest_record, find_lost_room_id};
 use crate::message::Context;
 use crate::migration::earlier_cluster::EarlierCluster;
+use crate::migration::upgrade_time::UpgradeTime;
 use crate::state::State;
 
 /// The unanswered requests of one node.
@@ -48,8 +49,7 @@ pub(crate) struct Sweep {
     progress: Option<Progress>,
     /// What the files of an earlier release say, until that is imported.
     pub earlier_cluster: Option<EarlierCluster>,
-    /// The retention clock when the first start found those files.
-    pub upgrade_clock_ms: Option<i64>,
+    pub upgrade_time: Option<UpgradeTime>,
     /// The replicas that were reported without a leader, and are reported again with one. Until then the registry may
     /// take them for leftovers, and they may not know that a player has joined.
     leaderless_room_ids: BTreeSet<RoomId>,
@@ -146,6 +146,9 @@ impl State {
 
     pub fn advance_sweep(&mut self, context: &mut Context) {
         self.report_claimed_rooms(context);
+        if let Some(upgrade_time) = &mut self.sweep.upgrade_time {
+            upgrade_time.retry_write(context.host.get_file_queue());
+        }
         for _ in 0..BATCH_ROOM_COUNT {
             let Some(Progress { lineage_id, step, pending_count }) = &mut self.sweep.progress else { return };
             let room_id = match step {
@@ -178,6 +181,9 @@ impl State {
                     *step = Step::Results { stage: SweepStage::Results, previous_room_id: None };
                     if stage == SweepStage::Results {
                         self.sweep.progress = None;
+                        if let Some(upgrade_time) = &mut self.sweep.upgrade_time {
+                            upgrade_time.delete_file(context.host.get_file_queue());
+                        }
                     } else if let Some(earlier_cluster) = self.sweep.earlier_cluster.take() {
                         earlier_cluster.delete_files(context.host.get_file_queue());
                     }
@@ -249,11 +255,11 @@ impl State {
         let (age_us, retention_s) = (self.archive.get_age_us(record_id)?, self.archive.get_retention_s(record_id)?);
         let age_s = (age_us / 1_000_000) as u32;
         // A sweep renews the retention, but a pack can still have results that the earlier release had expired.
-        let had_expired = |upgrade_clock_ms: i64| {
-            let since_upgrade_ms = self.archive.get_clock_ms().saturating_sub(upgrade_clock_ms).max(0) as u64;
+        let had_expired = |upgrade_time: &UpgradeTime| {
+            let since_upgrade_ms = self.archive.get_clock_ms().saturating_sub(upgrade_time.clock_ms).max(0) as u64;
             age_us / 1000 >= u64::from(retention_s) * 1000 + since_upgrade_ms
         };
-        let retention_s = if self.sweep.upgrade_clock_ms.is_some_and(had_expired) { 0 } else { retention_s };
+        let retention_s = if self.sweep.upgrade_time.as_ref().is_some_and(had_expired) { 0 } else { retention_s };
         // These tokens lead to the local node, which finds any replica that is left.
         let token_addresses = list_token_addresses(&[self.local.client_address], [&self.local]);
         // A result of version 1 has no origin.

@@ -1,7 +1,7 @@
 //! When results expire.
 
 use framelog_cluster::{ApiError, ApiRequest, ApiResponse};
-use framelog_fs::write_file_atomically;
+use framelog_fs::{read_file, write_file_atomically};
 use framelog_protocol::RoomId;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -10,6 +10,7 @@ use crate::harness::Network;
 use crate::registry::discard_logs;
 
 const MEMBER_FILE_PATH: &str = "/replays/members";
+const ENOSPC: i32 = 28;
 
 #[test]
 fn an_expiry_deletes_the_older_results_on_every_server_and_on_one_that_returns() {
@@ -81,6 +82,45 @@ fn a_sweep_after_an_upgrade_drops_only_the_results_that_had_expired_before_it() 
         network.run_for_ms(3000);
         assert_eq!(read_feed(&mut network), if is_outage_before_upgrade { Vec::new() } else { room_ids });
     }
+}
+
+#[test]
+fn a_failed_write_of_the_upgrade_time_drops_no_unread_result() {
+    let (mut network, room_ids) = isolate_nodes_with_results(114, 5);
+    write_member_files(&network);
+    for index in 0..3 {
+        network.nodes[index].disk.set_write_errno(Some(ENOSPC));
+        network.start_node(index);
+    }
+    network.run_for_ms(500);
+    network.nodes.iter().for_each(|node| node.disk.set_write_errno(None));
+    network.run_for_ms(70_000);
+    reconnect_and_restart_nodes(&mut network);
+    discard_logs(&mut network);
+    network.run_for_ms(3000);
+    assert_eq!(read_feed(&mut network), room_ids);
+}
+
+/// The results are too old for a key, so only the second stage reports them.
+#[test]
+fn a_restart_between_the_stages_of_an_import_restores_no_expired_result() {
+    let (mut network, _) = isolate_nodes_with_results(115, 600);
+    network.run_for_ms(310_000);
+    write_member_files(&network);
+    reconnect_and_restart_nodes(&mut network);
+    network.send_request(0, ApiRequest::RecoverRegistry { lost_server_ids: Vec::new(), discards_logs: true });
+    let mut importing_indices = vec![0, 1, 2];
+    for _ in 0..15_000 {
+        network.run_for_ms(1);
+        importing_indices.retain(|&index| {
+            let has_member_file = read_file(&network.nodes[index].disk, MEMBER_FILE_PATH.as_ref()).is_ok();
+            if !has_member_file {
+                network.start_node(index);
+            }
+            has_member_file
+        });
+    }
+    assert_eq!((importing_indices.len(), read_feed(&mut network).len()), (0, 0));
 }
 
 #[test]
