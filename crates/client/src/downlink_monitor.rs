@@ -23,12 +23,19 @@ struct Period {
 pub(crate) struct DownlinkMonitor {
     period: Option<Period>,
     last_span_us: u64,
+    /// A period has ended with a larger backlog, which the path from the serving replica may have caused.
+    needs_other_replica: bool,
 }
 
 impl DownlinkMonitor {
     /// Discards the evidence, because the server limits the stream.
     pub fn reset(&mut self) {
         self.period = None;
+    }
+
+    /// Returns whether another replica should serve the next period, once for each.
+    pub fn take_replica_change(&mut self) -> bool {
+        std::mem::take(&mut self.needs_other_replica)
     }
 
     /// Excludes `stall_us` in which the game did not run, and the `frame_count` frames that the room confirmed in it.
@@ -63,6 +70,7 @@ impl DownlinkMonitor {
             let was_sending = length > period.start_length || period.lost_datagram_count > period.span_count / 2;
             let growth_count = period.growth_count.saturating_add(u8::from(was_sending));
             let has_grown = backlog_count > period.start_backlog_count;
+            self.needs_other_replica = has_grown && was_sending;
             *period = if has_grown { Period { growth_count, ..next } } else { next };
         }
         period.growth_count >= MAX_GROWTH_COUNT

@@ -25,6 +25,8 @@ pub struct Link {
     pub hold_until_us: u64,
     /// The bandwidth, in front of a 500 ms tail-drop queue.
     pub kbps: Option<u64>,
+    /// If set, only this node's datagrams pass that queue, and it holds only 150 ms.
+    pub congested_node_index: Option<usize>,
     pub datagram_counts: [u32; 3],
     pub max_datagram_bytes: usize,
     /// Includes IP and UDP headers.
@@ -39,9 +41,14 @@ impl Link {
         self.datagram_counts[node_index] += 1;
         self.byte_count += wire_bytes;
         self.max_datagram_bytes = self.max_datagram_bytes.max(bytes.len());
+        let max_queue_us = match self.congested_node_index {
+            None => 500_000,
+            Some(index) if index == node_index => 150_000,
+            Some(_) => return Some(now_us + self.delay_us),
+        };
         let is_too_large = self.mtu_bytes[node_index].is_some_and(|mtu_bytes| wire_bytes > mtu_bytes);
         let is_lost = self.loss_period.is_some_and(|period| self.datagram_counts[node_index].is_multiple_of(period));
-        if self.is_blocked[node_index] || is_lost || is_too_large || self.busy_until_us > now_us + 500_000 {
+        if self.is_blocked[node_index] || is_lost || is_too_large || self.busy_until_us > now_us + max_queue_us {
             return None;
         }
         self.busy_until_us =

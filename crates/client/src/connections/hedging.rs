@@ -58,28 +58,36 @@ pub(super) struct StreamMonitor {
     length: u32,
     deadline_us: Option<u64>,
     bypass_end_us: u64,
+    /// Entries arrive, but too few. That counts as a stall until the primary has changed or the log is complete.
+    is_falling_behind: bool,
 }
 
 impl StreamMonitor {
     /// Records the log's `length` at the start of a round, and whether the primary owes entries.
     pub fn handle_round(&mut self, now_us: u64, length: u32, lacks_entries: bool) {
         let has_grown = std::mem::replace(&mut self.length, length) != length;
+        self.is_falling_behind &= lacks_entries;
         self.deadline_us =
             (lacks_entries && !has_grown).then(|| self.deadline_us.unwrap_or(now_us + STREAM_TIMEOUT_US));
     }
 
     /// Takes in that the primary holds entries back on purpose.
     pub fn handle_throttling(&mut self) {
-        self.deadline_us = None;
+        (self.deadline_us, self.is_falling_behind) = (None, false);
+    }
+
+    pub fn handle_growing_backlog(&mut self) {
+        self.is_falling_behind = true;
     }
 
     pub fn is_stalled(&self, now_us: u64) -> bool {
-        self.deadline_us.is_some_and(|deadline_us| now_us >= deadline_us)
+        self.is_falling_behind || self.deadline_us.is_some_and(|deadline_us| now_us >= deadline_us)
     }
 
     /// Takes in that another replica replaces the stalled primary.
     pub fn start_bypass(&mut self, now_us: u64) {
         (self.deadline_us, self.bypass_end_us) = (None, now_us + MIN_BYPASS_DURATION_US);
+        self.is_falling_behind = false;
     }
 
     pub fn is_bypassing(&self, now_us: u64) -> bool {

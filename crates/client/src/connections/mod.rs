@@ -216,6 +216,11 @@ impl Connections {
         self.standby_copies.find_due_frame(round, message, &self.token.settings)
     }
 
+    /// Makes the next other replica that answers the primary.
+    pub fn leave_slow_primary(&mut self) {
+        self.stream_monitor.handle_growing_backlog();
+    }
+
     /// Makes the next round go to every replica.
     pub fn broadcast_next_round(&mut self) {
         self.links.iter_mut().for_each(|link| link.is_reply_due = true);

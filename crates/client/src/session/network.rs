@@ -144,6 +144,8 @@ impl Session {
             let is_too_slow = self.downlink_monitor.handle_span(now_us, length, backlog_count, lost_count);
             if is_too_slow {
                 self.lifecycle = Lifecycle::Failed(SessionError::DownlinkTooSlow { backlog_frames: backlog_count });
+            } else if self.downlink_monitor.take_replica_change() {
+                self.connections.leave_slow_primary();
             }
         }
     }

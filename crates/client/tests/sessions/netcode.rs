@@ -246,3 +246,18 @@ fn player_fails_within_20_s_only_if_its_downlink_cannot_carry_the_room() {
         assert_eq!(world.players[1].stats.frozen_count, 0);
     }
 }
+
+#[test]
+fn player_whose_path_from_the_leader_cannot_carry_the_room_changes_to_a_follower() {
+    for kbps in [64, 90, 120] {
+        let mut world = World::with_players(RoomSettings::new(2, 60, 128), SessionConfig::default());
+        world.players.iter_mut().for_each(|player| player.change_probability = 1.0);
+        world.run_for_ms(2000);
+        world.players[0].downlink.kbps = Some(kbps);
+        world.players[0].downlink.congested_node_index = Some(world.get_leader());
+        world.run_for_ms(15_000);
+        world.measure_for_ms(5000);
+        assert_eq!(world.players[0].session.get_state(), SessionState::Playing, "{kbps} kbit/s");
+        assert_eq!(world.players[0].stats.frozen_count, 0, "{kbps} kbit/s");
+    }
+}
