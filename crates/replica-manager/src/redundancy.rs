@@ -20,8 +20,10 @@ const REPORT_INTERVAL_US: u64 = 100_000;
 const REPORT_LIFETIME_US: u64 = 5 * REPORT_INTERVAL_US;
 /// A player sends a keepalive to each replica every 3 s, and repeats it until it is answered.
 pub const PLAYER_SILENCE_TIMEOUT_US: u64 = 4_000_000;
-/// A silence of this length counts against a node's stability. A shorter one may be a false alarm.
+/// A silence of this length counts against a node's stability. Shorter ones count once their sum reaches it.
 const MIN_OUTAGE_US: u64 = 500_000;
+/// That sum falls by one part in this many of the elapsed time, which covers the false alarms of a noisy machine.
+const SILENCE_DECAY_DIVISOR: u64 = 10;
 /// How long only one server must have stayed before a draining voter counts. By then each confirmation that this voter got
 /// earlier has expired, or it has exited and is suspected.
 const ORDERED_EXIT_DELAY_US: u64 = 4 * REPORT_LIFETIME_US;
@@ -46,6 +48,8 @@ pub(crate) struct Redundancy {
     drain_confirmations: FxHashMap<(MemberId, RoomId), u64>,
     /// The seats that a voter hears, keyed by that voter and the room.
     players_in_contact: FxHashMap<(MemberId, RoomId), (SeatSet, u64)>,
+    /// The decaying sum of each peer's short silences, sampled at each report.
+    silence_sums_us: FxHashMap<MemberId, u64>,
     /// When this node last sent its own reports.
     sent_us: u64,
     /// Since when exactly one server is neither down nor draining.
@@ -264,9 +268,19 @@ impl Redundancy {
         let is_remote_fault = collect_servers(&suspects).difference(&live_servers).count() <= live_servers.len();
         // A failover congests the link of colocated players, so one silence of their server causes the next ones.
         let is_counted = |peer: &&&Peer| is_remote_fault && !peer.condition.is_draining && !peer.has_colocated_players;
-        for suspect in suspects.iter().filter(is_counted) {
-            let outage_us = suspect.suspected_since_us.map(|since_us| since_us + MIN_OUTAGE_US);
-            if suspect.has_echoed && outage_us.is_some_and(|outage_us| (previous_us..now_us).contains(&outage_us)) {
+        self.silence_sums_us.retain(|_, sum_us| {
+            *sum_us = sum_us.saturating_sub(REPORT_INTERVAL_US / SILENCE_DECAY_DIVISOR);
+            *sum_us > 0
+        });
+        for suspect in suspects.iter().filter(is_counted).filter(|suspect| suspect.has_echoed) {
+            let outage_us = suspect.suspected_since_us.map_or(0, |since_us| since_us + MIN_OUTAGE_US);
+            if outage_us <= previous_us {
+                continue;
+            }
+            let sum_us = self.silence_sums_us.entry(suspect.member.id).or_default();
+            *sum_us += REPORT_INTERVAL_US;
+            if outage_us <= now_us || *sum_us > MIN_OUTAGE_US {
+                *sum_us = 0;
                 cluster.record_outage(now_us, suspect.member.id.node_id);
             }
         }
