@@ -11,6 +11,7 @@ use rustc_hash::FxHashMap;
 use crate::message::{Condition, Heartbeat};
 use crate::pause_history::PauseHistory;
 use crate::peer_clock::PeerClock;
+use crate::queue_onset::QueueOnset;
 use crate::suspicion_timeout::{FailoverCost, MAX_SILENCE_US, MAX_STEADY_TIMEOUT_US, SuspicionTimeout};
 use crate::transport::{ECHO_LIFETIME_US, HEARTBEAT_INTERVAL_US, PeerTransport};
 
@@ -63,6 +64,9 @@ pub struct Peer {
     outage_loss_end_us: u64,
     unreliable_until_us: u64,
     next_unreliable_notice_us: u64,
+    queue_onset: QueueOnset,
+    /// The link has a new queue, which the links to most other peers have not.
+    has_own_queue: bool,
     pub first_seen_us: u64,
     /// The link has worked both ways at some time.
     pub has_echoed: bool,
@@ -98,6 +102,11 @@ impl Peer {
         let max_rise_us = (interval_us / ROUND_TRIP_RISE_DIVISOR).max(MIN_ROUND_TRIP_RISE_US);
         self.round_trip_us = if self.has_echoed { sample_us.min(self.round_trip_us + max_rise_us) } else { sample_us };
         (self.latest_round_trip_us, self.min_round_trip_us) = (sample_us, self.min_round_trip_us.min(sample_us));
+        self.queue_onset.record_heartbeat(now_us, self.get_latest_queue_delay_us() > MIN_LONG_QUEUE_DELAY_US);
+    }
+
+    fn get_latest_queue_delay_us(&self) -> u64 {
+        self.latest_round_trip_us.saturating_sub(self.min_round_trip_us)
     }
 
     #[inline]
@@ -176,6 +185,8 @@ impl FailureDetector {
                 outage_loss_end_us: 0,
                 unreliable_until_us: 0,
                 next_unreliable_notice_us: 0,
+                queue_onset: QueueOnset::default(),
+                has_own_queue: false,
                 first_seen_us: now_us,
                 has_echoed: false,
                 echo_lost_us: None,
@@ -259,10 +270,12 @@ impl FailureDetector {
         self.get_peer(member_id).is_some_and(|peer| peer.suspected_since_us.is_some())
     }
 
-    /// A leader with a good link commits over that one, and this node may have to relay to it.
+    /// A leader with a good link commits over that one, and this node may have to relay to it. Behind a new queue, its
+    /// report of a good link is outdated.
     #[inline]
     pub fn is_link_unreliable(&self, now_us: u64, member_id: MemberId) -> bool {
-        self.get_peer(member_id).is_some_and(|peer| now_us < peer.unreliable_until_us && !peer.has_good_link)
+        self.get_peer(member_id)
+            .is_some_and(|peer| now_us < peer.unreliable_until_us && !peer.has_good_link || peer.has_own_queue)
     }
 
     /// Takes in that the link to `member_id` is lossy, before the heartbeat that shows it. The link is unreliable if it
@@ -329,6 +342,23 @@ impl FailureDetector {
             peer.outage_loss_end_us = now_us + UNRELIABLE_DURATION_US;
         }
         (peer.last_live_us, peer.has_echoed, peer.echo_lost_us) = (now_us, true, None);
+        peer.has_own_queue = false;
+        // A failover would add the peer's colocated players to the queue.
+        if peer.queue_onset.has_new_queue() && !peer.has_colocated_players {
+            self.handle_new_queue(now_us, sender.id);
+        }
+    }
+
+    /// A queue to most of the other peers too is on the local link, or on all links, and no other leader would avoid it.
+    #[cold]
+    fn handle_new_queue(&mut self, now_us: u64, member_id: MemberId) {
+        let is_shared = self.holds_for_most_peers(now_us, |peer| peer.get_latest_queue_delay_us() > MIN_QUEUE_DELAY_US);
+        let Some(peer) = self.peers.get_mut(&member_id).filter(|_| !is_shared && !self.is_overloaded) else { return };
+        peer.has_own_queue = true;
+        if now_us >= peer.next_unreliable_notice_us {
+            peer.next_unreliable_notice_us = now_us + UNRELIABLE_NOTICE_INTERVAL_US;
+            self.changed_peers.push(member_id);
+        }
     }
 
     /// Discounts a time in which this node did not run, and so could neither hear nor be echoed.

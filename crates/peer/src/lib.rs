@@ -16,6 +16,7 @@ mod loss_padding;
 mod message;
 mod pause_history;
 mod peer_clock;
+mod queue_onset;
 mod suspicion_timeout;
 mod transport;
 mod unconfirmed_messages;
