@@ -12,6 +12,7 @@ mod metrics;
 mod node;
 mod outage_detector;
 mod pacing;
+mod player_paths;
 mod prefetch_pipeline;
 mod reachability;
 mod room_activity;

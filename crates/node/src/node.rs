@@ -35,6 +35,7 @@ use crate::cluster_host::ClusterHost;
 use crate::context::Context;
 use crate::failure::NodeFailure;
 use crate::history_host::HistoryHost;
+use crate::player_paths::PlayerPaths;
 use crate::reachability::Reachability;
 use crate::room_activity::RoomTotals;
 use crate::room_table::{RoomTable, SlotIndex};
@@ -70,6 +71,7 @@ pub struct Node {
     version_3_import: Version3Import,
     locations: RoomLocations,
     reachability: Reachability,
+    player_paths: PlayerPaths,
     maintenance: Maintenance,
     liveness_pacing: liveness::LivenessPacing,
     /// The deadline that the previous `advance` left, against which stalls are measured.
@@ -84,6 +86,7 @@ impl Node {
         Self {
             cluster: Cluster::new(config.cluster, config.local, context.random.random(), now_us),
             reachability: Reachability::new(context.random.random()),
+            player_paths: PlayerPaths::default(),
             context,
             rooms: RoomTable::default(),
             history: HistoryStore::new(config.history),

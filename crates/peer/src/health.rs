@@ -20,6 +20,9 @@ const SLOW_ROUND_TRIP_US: u64 = 30_000;
 const MAX_DISTANCE_EXCESS_US: u64 = SLOW_ROUND_TRIP_US / 2;
 /// This many consecutive bad windows make a node unhealthy, so that one pause does not.
 const BAD_WINDOW_LIMIT: u32 = 3;
+/// The paths to the players are congested after this many consecutive reports, a second apart. The node advertises the
+/// first, so that it knows by the second whether its peers' players are as late.
+const CONGESTED_REPORT_LIMIT: u32 = 2;
 /// A sync that spans this many windows hangs. By then the node has been unhealthy long enough to hand over its rooms.
 const HUNG_WINDOW_COUNT: u32 = 2 * BAD_WINDOW_LIMIT;
 /// A node stays unhealthy this long after its last bad window, so that rooms do not oscillate.
@@ -71,6 +74,8 @@ pub struct Health {
     pauses: PauseHistory,
     stalls: Symptom,
     slow_io: Symptom,
+    congested_report_count: u32,
+    congested_until_us: u64,
 }
 
 impl Health {
@@ -107,6 +112,26 @@ impl Health {
         self.sync_window_count = 0;
         self.sync_duration_us = (7 * self.sync_duration_us + duration_us) / 8;
         self.slow_sync_us += if duration_us > SLOW_SYNC_US { duration_us } else { 0 };
+    }
+
+    /// Takes in whether the players of most led rooms have been delayed in the last second.
+    pub fn record_player_paths(&mut self, now_us: u64, is_congested: bool) {
+        self.congested_report_count =
+            if is_congested && !self.has_colocated_players { self.congested_report_count.saturating_add(1) } else { 0 };
+        if self.congested_report_count >= CONGESTED_REPORT_LIMIT {
+            tracing::warn!("the players of most rooms that this node leads get their frames late");
+            self.congested_until_us = now_us + RECOVERY_DELAY_US;
+        }
+    }
+
+    /// Returns whether the node's only symptom is a first report of congested paths to its players.
+    pub fn has_unconfirmed_congestion(&self, now_us: u64) -> bool {
+        self.congested_report_count > 0 && !self.is_unhealthy(now_us) && !self.has_bad_links(now_us)
+    }
+
+    /// Returns whether the links to the peers or the paths to the players are full, which ends as soon as the rooms have left.
+    pub fn is_congested(&self, now_us: u64) -> bool {
+        now_us < self.congested_until_us || self.has_bad_links(now_us) && self.queue_growth_us > MIN_QUEUE_DELAY_US
     }
 
     pub fn set_unusable_address(&mut self, has_unusable_address: bool) {
@@ -222,11 +247,15 @@ impl Health {
 
     /// Returns whether the node's CPU, disk or links have recently been too slow, which more rooms can cause in any node.
     pub fn is_slow(&self, now_us: u64) -> bool {
-        self.was_recently_overloaded(now_us) || now_us < self.slow_io.present_until_us || self.has_bad_links(now_us)
+        self.was_recently_overloaded(now_us) || self.had_slow_io(now_us) || self.has_bad_links(now_us)
     }
 
     pub fn is_unhealthy(&self, now_us: u64) -> bool {
-        self.was_recently_overloaded(now_us) || now_us < self.slow_io.present_until_us || self.has_unusable_address
+        self.was_recently_overloaded(now_us) || self.had_slow_io(now_us) || self.has_unusable_address
+    }
+
+    fn had_slow_io(&self, now_us: u64) -> bool {
+        now_us < self.slow_io.present_until_us.max(self.congested_until_us)
     }
 }
 

@@ -21,6 +21,7 @@ mod message;
 mod readiness;
 mod redundancy;
 mod repair;
+mod room_limit;
 mod room_summary;
 mod view;
 

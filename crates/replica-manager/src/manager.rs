@@ -10,6 +10,7 @@ use crate::leaderless_rooms::LeaderlessRooms;
 use crate::readiness::Readiness;
 use crate::redundancy::Redundancy;
 use crate::repair::{Environment, Repair};
+use crate::room_limit::RoomLimit;
 use crate::{Action, DrainError, NodeView, ReadinessError, RepairMessage, RoomSummary};
 
 /// The node applies the actions of each call before it makes the next one.
@@ -18,6 +19,8 @@ pub struct ReplicaManager {
     redundancy: Redundancy,
     repair: Repair,
     balance: Balance,
+    room_limit: RoomLimit,
+    is_at_room_limit: bool,
     drain: Drain,
     readiness: Readiness,
     leaderless_rooms: LeaderlessRooms,
@@ -143,6 +146,9 @@ impl ReplicaManager {
 
     /// `lateness_us` is the event loop's greatest lateness since the previous call.
     pub fn balance_leadership(&mut self, view: NodeView, cluster: &mut Cluster, lateness_us: u64) -> Vec<Action> {
+        let is_congested = view.health.is_congested(view.now_us) && view.detector.is_ill_health_rare(view.now_us, true);
+        let room_limit = self.room_limit.update(view.now_us, is_congested);
+        self.is_at_room_limit = room_limit.is_some_and(|limit| cluster.get_load(&view).led_room_count >= limit);
         self.balance.balance_leadership(view, cluster, lateness_us)
     }
 
@@ -197,13 +203,13 @@ impl ReplicaManager {
         self.drain.get_interruption()
     }
 
-    /// Returns whether the node has recently been slower than its peers.
+    /// Returns whether the node has recently been slower than its peers, or leads as many rooms as it may after a full link.
     pub fn was_recently_slow(&self) -> bool {
-        self.balance.was_recently_slow()
+        self.balance.was_recently_slow() || self.is_at_room_limit
     }
 
     /// Returns the utilization for the local heartbeats. It is the maximum while the node is to get no rooms back.
     pub fn get_advertised_utilization(&self) -> u8 {
-        self.balance.get_advertised_utilization()
+        if self.is_at_room_limit { u8::MAX } else { self.balance.get_advertised_utilization() }
     }
 }

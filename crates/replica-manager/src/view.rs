@@ -37,8 +37,11 @@ impl<'a> NodeView<'a> {
         self.transport.get_local()
     }
 
+    /// Returns the advertised condition, without ill health that only asks the peers whether they share it.
     pub(crate) fn get_condition(self) -> Condition {
-        self.transport.get_condition()
+        let condition = self.transport.get_condition();
+        let is_unhealthy = condition.is_unhealthy && !self.health.has_unconfirmed_congestion(self.now_us);
+        Condition { is_unhealthy, ..condition }
     }
 
     /// Iterates over the active rooms.

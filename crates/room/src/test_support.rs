@@ -37,6 +37,7 @@ pub struct TestHost {
     pub counters: RoomCounters,
     snapshot_memory: crate::SnapshotMemory,
     pub has_player_outage: bool,
+    pub has_colocated_players: bool,
     pub client_queue_delay_us: u64,
     pub budgeted_datagram_count: u32,
 }
@@ -76,6 +77,10 @@ impl framelog_replication::Host for TestHost {
 
     fn is_suspected(&self, _: MemberId) -> bool {
         false
+    }
+
+    fn has_colocated_players(&self, _: MemberId) -> bool {
+        self.has_colocated_players
     }
 
     fn get_round_trip_us(&self, _: MemberId) -> u64 {
@@ -187,6 +192,7 @@ fn create_host(member_index: u8) -> TestHost {
         client_datagrams,
         counters,
         has_player_outage: false,
+        has_colocated_players: false,
         client_queue_delay_us: 0,
         budgeted_datagram_count: 0,
     }

@@ -26,6 +26,12 @@ impl Node {
             slot.unreached_cycle_count = 0;
             return;
         }
+        // A node that groups frames delays its players itself.
+        if let Some(has_delayed_players) = slot.room.find_player_delay(now_us)
+            && self.context.degradation.get_level() == 0.0
+        {
+            self.player_paths.record_room(has_delayed_players);
+        }
         let seats_in_contact = slot.room.get_seats_in_contact(now_us.saturating_sub(PLAYER_SILENCE_TIMEOUT_US));
         let player_count = slot.get_summary().iter_playing_players().count();
         let no_contact_count =

@@ -196,6 +196,7 @@ impl Node {
         self.manager.remove_expired_records(context.now_us);
         self.locations.finish_cycle(context.now_us);
         self.reachability.finish_cycle(context.now_us);
+        context.health.record_player_paths(context.now_us, self.player_paths.finish_cycle());
         let (load, server_id) =
             (std::mem::take(&mut self.maintenance.visited_load), context.get_local().id.node_id.server_id);
         let threads = self.cluster.iter_running_members().filter(|member| member.id.node_id.server_id == server_id);
@@ -218,6 +219,7 @@ impl Node {
         // A node that hands its rooms away must say so, or two such nodes pass them back and forth.
         let is_unhealthy = context.health.is_unhealthy(context.now_us)
             || context.health.has_bad_links(context.now_us)
+            || context.health.has_unconfirmed_congestion(context.now_us)
             || self.cluster.has_duplicate_id();
         if context.transport.set_unhealthy(is_unhealthy) {
             let is_overloaded = context.health.is_overloaded(context.now_us);

@@ -1,6 +1,8 @@
 //! Detects a full link that all of a room's players share, although their leader's own link and CPU keep up.
 //! The room then sends [frames in groups](crate::Host::get_group_duration_us). See `journal/scale/frame-groups.md`.
 
+use framelog_protocol::History;
+
 const CHECK_INTERVAL_US: u64 = 250_000;
 /// The groups halve after this many checks without congestion.
 const CLEAR_CHECK_COUNT: u8 = 4;
@@ -13,6 +15,15 @@ const EXPECTED_EXPONENT: u8 = 2;
 const BASE_INTERVAL_US: u64 = 16_700;
 /// One player's narrow link is that player's matter.
 const MIN_PLAYER_COUNT: usize = 2;
+
+/// A player is delayed if it has not acknowledged the frames of this time, or at a slow tick this many entries.
+const MAX_LAG_US: u64 = 500_000;
+const MIN_LAG_ENTRY_COUNT: u32 = 4;
+
+/// Returns the length that a player who is not delayed has acknowledged.
+pub(super) fn get_due_length(history: &History) -> u32 {
+    history.get_length().saturating_sub(history.get_settings().count_frames(MAX_LAG_US).max(MIN_LAG_ENTRY_COUNT))
+}
 
 /// Groups save only headers, which are a small part of larger frames.
 pub(super) const MAX_GROUPED_INPUT_BYTES: usize = 64;

@@ -229,6 +229,11 @@ impl Connection {
         self.window.get_queue_state(self.cadence, self.channel.get_loss_mask() != 0)
     }
 
+    /// Returns whether the client's path has a standing queue, or loses so much that it lacks some of `due_length` entries.
+    pub fn is_delayed(&self, due_length: u32) -> bool {
+        self.get_queue_state() != QueueState::Empty || self.window.is_delayed_by_loss(due_length)
+    }
+
     /// Returns when the client last asked for entries, unless it has since counted as silent.
     #[inline]
     pub fn get_request_us(&self, now_us: u64) -> Option<u64> {
@@ -595,7 +600,7 @@ impl Connection {
         if status.timing.is_some() {
             self.next_timing_us = now_us + self.cadence.get_timing_interval_us();
         }
-        self.record_send_time(now_us, status.role, selection.is_some_and(|span| span.kind == SpanKind::Live));
+        self.record_send_time(now_us, status.role, selection.is_some_and(|span| span.kind == SpanKind::Live), host);
         self.loss_report_count = self.loss_report_count.saturating_sub(1);
         selection.inspect(|span| self.window.handle_sent(now_us, log, span, sequence));
         let has_more = selection.is_some() && self.has_work(visible_length);
@@ -609,12 +614,14 @@ impl Connection {
     }
 
     #[inline]
-    fn record_send_time(&mut self, now_us: u64, role: ReplicaRole, has_live_span: bool) {
+    fn record_send_time(&mut self, now_us: u64, role: ReplicaRole, has_live_span: bool, host: &impl Host) {
         let interval_us = if self.is_spectator() { 2 * SPECTATOR_INTERVAL_US } else { ANSWER_INTERVAL_US };
         (self.last_sent_us, self.next_answer_us) = (now_us, now_us + interval_us);
         if role == ReplicaRole::Leader {
             let grace_us = if self.link_state.tolerates_silence { SILENCE_GRACE_US } else { 0 };
-            self.next_answer_us += self.cadence.get_deferral_us() + grace_us;
+            // A colocated player's hedges would fill its machine's link, and depose a leader that only waits for that link.
+            let answer_grace_us = if host.has_colocated_players(host.get_local().id) { 0 } else { grace_us };
+            self.next_answer_us += self.cadence.get_deferral_us() + answer_grace_us;
             if has_live_span {
                 self.deferral_end_us =
                     now_us + self.cadence.get_downstream_interval_us() + DEFERRAL_MARGIN_US + grace_us / 2;

@@ -16,8 +16,8 @@ mod tests;
 use std::net::SocketAddr;
 
 use framelog_protocol::{
-    ConnectionId, Downstream, Grant, HandshakeNonce, Hello, LinkSample, OpenError, Refusal, ReplicaList, ReplicaRole,
-    SeatSet, SessionId, Upstream, apply_frame_groups,
+    ConnectionId, Downstream, Grant, HandshakeNonce, Hello, History, LinkSample, OpenError, Refusal, ReplicaList,
+    ReplicaRole, SeatSet, SessionId, Upstream, apply_frame_groups,
 };
 use framelog_replication::{Replica, Role};
 
@@ -148,6 +148,15 @@ impl Delivery {
 
     pub fn get_seats_in_contact(&self, since_us: u64) -> SeatSet {
         self.connections.get_seats_in_contact(since_us)
+    }
+
+    /// Returns whether most of the players who ask for entries get them late, unless none asks.
+    pub fn find_player_delay(&mut self, now_us: u64, history: &History) -> Option<bool> {
+        let players = self.connections.get_players().iter().filter(|player| player.get_request_us(now_us).is_some());
+        let due_length = congestion::get_due_length(history);
+        let (count, delayed_count) =
+            (players.clone().count(), players.filter(|player| player.is_delayed(due_length)).count());
+        (count > 0).then(|| 2 * delayed_count > count || self.congestion.get_group_duration_us() > 0)
     }
 
     /// Returns the time that a group of frames should span because of the players' own links, or 0.

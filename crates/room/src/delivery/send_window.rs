@@ -212,6 +212,11 @@ impl SendWindow {
         }
     }
 
+    /// Returns whether the client lacks some of `due_length` entries, and reports loss. One that gets nothing reports none.
+    pub fn is_delayed_by_loss(&self, due_length: u32) -> bool {
+        self.acknowledged_length < due_length && (self.loss_run_length > 0 || !self.repairs.is_empty())
+    }
+
     /// Returns the shortest recent time from sending an entry to its acknowledgement.
     pub fn find_round_trip_us(&self) -> Option<u64> {
         Some(self.credit.get_min_round_trip_us()).filter(|round_trip_us| *round_trip_us < u32::MAX.into())

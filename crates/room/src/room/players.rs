@@ -116,7 +116,7 @@ impl Room {
             return Err(OpenError::UnknownKey);
         }
         if upstream.wants_entries && matches!(self.role, Role::Follower(_)) {
-            self.handle_hedge(now_us, host);
+            self.handle_hedge(now_us, sender.seats, host);
         }
         self.schedule_contact_report(now_us);
         Ok(())
@@ -125,10 +125,10 @@ impl Room {
     /// Starts a failover from a suspected leader with colocated players, once they keep asking this follower for frames.
     /// One that pauses often would lose its rooms again and again, and their players would fill its machine's link.
     #[cold]
-    fn handle_hedge(&mut self, now_us: u64, host: &mut impl Host) {
+    fn handle_hedge(&mut self, now_us: u64, seats: SeatSet, host: &mut impl Host) {
         if let Some(leader_id) = self.replica.get_leader().map(|leader| leader.id)
             && host.has_colocated_players(leader_id)
-            && self.cold.hedges.add_hedge(now_us, host.get_last_contact_time_us(leader_id))
+            && self.cold.hedges.add_hedge(now_us, seats, host.get_last_contact_time_us(leader_id))
             && host.is_suspected(leader_id)
             && !host.is_pausing_often(leader_id)
         {

@@ -6,7 +6,7 @@ use framelog_replication::Replica;
 use super::Room;
 use crate::Host;
 use crate::ages::Milestone;
-use crate::colocation::find_remote_player_host;
+use crate::colocation::has_remote_players;
 use crate::role::Role;
 use crate::timers::Timer;
 
@@ -64,9 +64,16 @@ impl Room {
         self.delivery.get_seats_in_contact(since_us)
     }
 
-    /// Returns whether the players run on the machine of another replica, and so all depend on its link.
+    /// Returns whether most players get their frames late, if this replica has led a running match for a while.
+    pub fn find_player_delay(&mut self, now_us: u64) -> Option<bool> {
+        let is_leading = matches!(&self.role, Role::Leader(leader) if !leader.is_taking_over(now_us));
+        self.delivery.find_player_delay(now_us, self.committed.get_history().filter(|_| is_leading)?)
+    }
+
+    /// Returns whether the players run on the machine of another server, and so all depend on its link.
     pub fn has_remote_colocated_players(&self, host: &impl Host) -> bool {
-        self.get_history().is_some_and(|history| find_remote_player_host(history, &self.replica, host).is_some())
+        let preference = self.get_history().and_then(|history| history.get_creation().leader_preference.as_deref());
+        preference.is_some_and(|preference| has_remote_players(preference, &self.replica, host))
     }
 
     /// Returns whether this leader is so new that players may still reach it only through its predecessor.

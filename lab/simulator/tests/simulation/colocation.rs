@@ -29,6 +29,14 @@ fn a_pause_of_the_link_moves_no_room() {
 }
 
 #[test]
+fn a_link_that_passes_the_players_datagrams_and_no_heartbeat_moves_no_room() {
+    let partition = "{ at_s = 2, kind = 'partition', target = 'zone:0', duration_s = 0.6, expect = 'pause' }";
+    let outcome = simulate_scenario(&create_colocated_scenario(partition));
+    assert!(outcome.coverage.get_count("node.suspicions") > 0, "{:?}", outcome.coverage);
+    assert_eq!(outcome.coverage.get_count("room.takeovers"), 0);
+}
+
+#[test]
 fn a_crash_of_the_process_moves_its_rooms_and_groups_their_frames() {
     let crash = "{ at_s = 2, kind = 'power_loss', target = 'busiest', expect = 'failover' }";
     let outcome = simulate_scenario(&create_colocated_scenario(crash));

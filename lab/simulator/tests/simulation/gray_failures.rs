@@ -1,6 +1,6 @@
 //! A server that is impaired but not dead costs time at most, and loses its rooms to healthy ones.
 
-use framelog_scenario::GilbertElliott;
+use framelog_scenario::{GilbertElliott, Scenario};
 use framelog_simulator::{RunOptions, RunOutcome, run_scenario};
 
 use crate::{assert_metric_at_most, create_scenario, disable_deferral, get_metric, simulate_faults, simulate_scenario};
@@ -72,6 +72,53 @@ fn rooms_leave_a_server_through_which_no_frame_fits() {
     let class = &mut scenario.room_classes[0];
     (class.input_bytes, class.input_changes_per_s) = (64.0.into(), 600.0.into());
     assert_rooms_moved(&simulate_scenario(&scenario), 300.0);
+}
+
+/// Returns a scenario in which each of four servers leads about six rooms.
+fn create_loaded_scenario(duration_s: u32, faults: &str) -> Scenario {
+    let mut scenario = create_scenario(4, duration_s, faults);
+    scenario.size.single_machine.rooms = 24;
+    scenario
+}
+
+fn simulate_without_violation(scenario: &Scenario) -> RunOutcome {
+    let outcome = run_scenario(scenario, &RunOptions::default(), |_, _| {}).unwrap();
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    outcome
+}
+
+#[test]
+fn rooms_leave_a_leader_behind_a_full_queue_within_the_stall_limit() {
+    for packets_per_s in [500, 800, 1100] {
+        let fault = format!(
+            "{{ at_s = 1, target = 'busiest', expect = 'degraded', kind = 'limit_link', link = {{ packets_per_s = {packets_per_s}, queue_ms = 500 }} }}"
+        );
+        assert_rooms_moved(&simulate_without_violation(&create_loaded_scenario(4, &fault)), 300.0);
+    }
+}
+
+#[test]
+fn rooms_leave_a_server_whose_path_to_its_players_is_congested_and_new_ones_avoid_it() {
+    let faults = ["kind = 'delay_packets', delay_ms = 200", "kind = 'packet_loss', loss_probability = 0.2"].map(|fields| {
+        format!("{{ at_s = 1, target = 'zone:0', expect = 'degraded', peer = 'clients', direction = 'outbound', {fields} }}")
+    });
+    let mut scenario = create_loaded_scenario(20, &faults.join(", "));
+    scenario.rooms.load_curve = Default::default();
+    (scenario.room_classes[0].match_length_s, scenario.room_classes[0].start_at_warmup) = (12.0.into(), false);
+    let outcome = simulate_without_violation(&scenario);
+    assert_eq!(outcome.servers.0[0].led_room_count, 0, "{}", outcome.servers);
+}
+
+#[test]
+fn replicas_leave_a_server_that_keeps_falling_silent_before_another_one_dies() {
+    for (duration_s, interval_s, count) in [(0.4, 1.2, 15), (0.15, 0.3, 60)] {
+        let faults = format!(
+            "{{ at_s = 1, target = 'zone:0', expect = 'failover', kind = 'partition', duration_s = {duration_s}, repeat_count = {count}, repeat_interval_s = {interval_s} }},
+            {{ at_s = 16, target = 'zone:1', expect = 'failover', kind = 'power_loss' }}"
+        );
+        let outcome = simulate_faults(5, 20, &faults);
+        assert_metric_at_most(&outcome, "stall_max_ms", 120.0);
+    }
 }
 
 #[test]
