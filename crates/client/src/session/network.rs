@@ -21,6 +21,9 @@ const CATCH_UP_ROUND_INTERVAL_US: u64 = 20_000;
 const MIN_SILENCE_TIMEOUT_US: u64 = 35_000;
 /// The same for a spectator of a running match: just over two of the server's 45 ms batches.
 const SPECTATOR_SILENCE_TIMEOUT_US: u64 = 110_000;
+/// The same for a player's catch-up, in which the successor may not know the client's address, and so cannot announce itself.
+/// It leaves half of the 300 ms limit on stalls for the round trips to that successor.
+const CATCH_UP_SILENCE_TIMEOUT_US: u64 = 150_000;
 const IDLE_SILENCE_TIMEOUT_US: u64 = 300_000;
 /// A game that sends no round for this long has stalled, and the server may have stopped its stream.
 const MIN_STALL_US: u64 = 250_000;
@@ -155,6 +158,13 @@ impl Session {
         self.log.get_backlog_count() > self.config.prediction_window_frames || self.log.is_backlog_unknown()
     }
 
+    /// Returns whether a backlog has just been arriving, and not behind a queue in the downlink.
+    fn is_catching_up_quickly(&self, now_us: u64) -> bool {
+        self.log.get_backlog_count() > 0
+            && self.stalled_us < IDLE_SILENCE_TIMEOUT_US
+            && !self.downlink_queue.has_queue(now_us)
+    }
+
     /// Returns what an overloaded leader's groups of frames add to the time between datagrams.
     fn get_group_delay_us(&self) -> u64 {
         let frame_count = self.clock.get_cadence().get_frames_per_datagram() - self.settings.frames_per_datagram;
@@ -200,6 +210,7 @@ impl Session {
             false if is_live => MIN_SILENCE_TIMEOUT_US,
             // The match ends once the leader has the final checksums.
             false if self.log.has_all_frames() => SPECTATOR_SILENCE_TIMEOUT_US,
+            false if self.is_catching_up_quickly(now_us) => CATCH_UP_SILENCE_TIMEOUT_US,
             _ => IDLE_SILENCE_TIMEOUT_US,
         };
         // An overloaded leader loses datagrams, and hedges would add to the load.

@@ -1,5 +1,6 @@
 //! The server's rules for a room, on three nodes with real client sessions, on virtual time.
 
+mod catch_up;
 mod checksums;
 mod delayed_spectators;
 mod history_files;
