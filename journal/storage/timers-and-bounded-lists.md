@@ -22,4 +22,22 @@ Timers that only repeat, start or delay work are left out, and so are the waits 
 | `LOCATION_LIFETIME_US`, `SEARCH_LIFETIME_US` | A search's outcome is forgotten | The next hello searches again |
 | `MIN_TIMEOUT_US` of an offline node | Archiving a removed thread's rooms fails | The start fails, and deletes nothing |
 
+The same for `cluster`, `metadata`, `archive` and `marker`. It is a reading of their constants, and of the code for the registry's rooms, results and losses:
+
+| Limit | What happens | What proves it safe |
+|---|---|---|
+| `BLOCK_LIFETIME_S`, 60 s | Unregistered ids close | The log orders that with each registration, and only a registered room gets tokens |
+| The retention, `KEY_RETENTION_S` | A result's row or a key is deleted | The registry's clock never runs fast. A holder deletes only on the answer "closed" |
+| The retention, on a holder's clock | A partial replay is deleted, and so is a result on a server that cannot start for lack of space | That clock stops with the server. **Not proven** for the result: the registry may have been down meanwhile |
+| The same | A pack whose index could not be read at the start is deleted | Peers restore its records. **Not proven:** it takes the server's `retention-s`, which may be lower than theirs |
+| `RETRY_DELAY_S`, 5 s | The leader of a room without players asks to close its id | The registry refuses that for a registered or adopted room |
+| `SEARCH_TIMEOUT_US`, `REMOVAL_LIFETIME_US`, `VERDICT_LIFETIME_US` | A search for lost rooms ends, or its verdict is dropped | Only a verdict of all members, or an answer from every thread, makes a room lost. That deletes nothing, and a result replaces it |
+| `MAX_SUSPECT_COUNT`, 8,192 | A suspect is dropped | The next pass finds it again |
+| `PUBLICATION_LIFETIME_S`, `MAX_HOLDER_COUNT` | The directory forgets a holder | Only the registry denies a room |
+| `READ_TIMEOUT_US`, 1 s | An unchecked result is served without the registry | The result is right. It [may have expired](../results/expired-results-served-at-start.md) |
+| `LOSS_TIMEOUT_US`, 60 s | A member is lost | A search still needs its answer. A sweep omits it only if the surviving log has that loss, and so its rooms |
+| `ABSENCE_TIMEOUT_US`, 20 s | An absent holder of a record is replaced | It only adds a copy |
+| `MAX_BOOT_COUNT` of a marker, 4,096 | An older disk is not recognized | It is unverified, like any after a reboot |
+| `MAX_SURPLUS_LEFT_COUNT`, `MAX_MINORITY_US`, `MAX_SWEEP_COUNT`, the registry's `MAX_BOOT_COUNT` | Drained servers, a silent majority, old sweeps and old boots are forgotten | **Not examined** |
+
 One deletion rests on no timer and no other copy: a start with fewer threads after a complete drain discards the logs that the removed threads had kept. The drain has declared them dispensable.
