@@ -25,7 +25,7 @@
 
 **Cost.** On three servers, a drain beside a dead one waits until that returns, is replaced or forgotten, or is lost after 60 s. A voter's drain waits while the registry has no leader, unless all servers drain.
 
-**Open.** If exactly one server stays and no other has failed within 60 s, the other voters still exit with status 0, and the registry needs their disks. None of these was built:
+**Left open, and [closed later](drain-after-a-crash-during-a-drain.md).** If exactly one server stays and no other has failed within 60 s, the other voters still exit with status 0, and the registry needs their disks. None of these was built:
 
 | Option | Price |
 |---|---|

@@ -47,6 +47,8 @@ pub(crate) struct Client {
     pub readiness_obstacle: Option<ReadinessObstacle>,
     pub is_full: bool,
     pub is_draining: bool,
+    /// A view has listed the server during its drain.
+    has_voted_in_drain: bool,
     /// From the leader's latest reply.
     is_vote_released: bool,
     /// The leader has confirmed [`Request::Leave`].
@@ -64,12 +66,21 @@ impl Client {
         self.leader.filter(is_current).filter(|_| self.get_silence_us(context.now_us) < REPORT_INTERVAL_US)
     }
 
-    /// Only a leader can say that the other voters suffice. A server gets a vote only after it has been a learner.
+    /// A server gets a vote only after it has been a learner.
+    fn is_listed(context: &Context) -> bool {
+        context.get_view().configuration.has_peer_on(context.config.server_id)
+    }
+
+    /// Only an entry after a voter's removal shows that most other voters have stored that removal as committed.
+    pub fn needs_leave_confirmation(&self, context: &Context) -> bool {
+        !self.has_left && (self.has_voted_in_drain || Self::is_listed(context))
+    }
+
     pub fn is_vote_released(&self, context: &Context) -> bool {
         self.has_left
             || match self.find_leader(context) {
                 Some(_) => self.is_vote_released,
-                None => self.is_draining && !context.get_view().configuration.has_peer_on(context.config.server_id),
+                None => self.is_draining && !self.needs_leave_confirmation(context),
             }
     }
 
@@ -281,6 +292,7 @@ impl Client {
     }
 
     pub fn poll(&mut self, context: &mut Context, has_ticked: bool) {
+        self.has_voted_in_drain |= self.is_draining && Self::is_listed(context);
         if has_ticked {
             self.search_leader(context);
         }

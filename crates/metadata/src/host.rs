@@ -105,6 +105,9 @@ pub struct Status {
     /// The server drains, and has no vote or one that no other server can take and no majority needs. The leader can
     /// take this back until it has answered [`crate::Request::Leave`].
     pub is_vote_released: bool,
+    /// The server has a vote, or has had one during its drain. The group may need its disk until [`crate::Request::Leave`]
+    /// is answered.
+    pub needs_leave_confirmation: bool,
     /// The server takes part in nothing any more.
     pub is_disk_forgotten: bool,
     /// `None` unless the server has a log.

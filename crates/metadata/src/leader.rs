@@ -17,6 +17,7 @@ use crate::api::{MemberState, Request, RequestId};
 use crate::context::Context;
 use crate::ids::Epoch;
 use crate::message::{Leadership, Message, Report, Sender};
+use crate::registry::Command;
 use crate::replica::Replica;
 use crate::timing::{REPORT_INTERVAL_US, RETRY_INTERVAL_US, SILENCE_TIMEOUT_US};
 
@@ -71,8 +72,9 @@ impl Leader {
         requests: Vec<(RequestId, Request)>,
     ) {
         for (request_id, request) in requests {
-            // The sender may have a release that was taken back.
-            if matches!(request, Request::Leave) && !self.sessions.is_vote_released(sender.server_id) {
+            if matches!(request, Request::Leave)
+                && !self.sessions.accept_leave(context.now_us, replica, sender.server_id)
+            {
                 continue;
             }
             let origin = requests::Origin {
@@ -146,6 +148,10 @@ impl Leader {
         let is_settled = self.voter_changes.advance_change(context, replica, candidates);
         for server_id in self.sessions.update_verdicts(context, replica, is_settled) {
             self.sessions.send_reply(context, &replica.state.registry, self.leadership, server_id);
+        }
+        if let Some(server_id) = self.sessions.find_released_voter(replica) {
+            // Its `Request::Leave` needs a recent entry, by which the other voters show that they run.
+            self.requests.add_member_command(server_id, Command::NONE);
         }
     }
 }

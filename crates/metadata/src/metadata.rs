@@ -179,6 +179,7 @@ impl Metadata {
             is_ready: context.is_ready,
             readiness_obstacle: roles.client.readiness_obstacle.clone(),
             is_vote_released: roles.client.is_vote_released(context),
+            needs_leave_confirmation: roles.client.needs_leave_confirmation(context),
             is_disk_forgotten: context.is_own_disk_forgotten(),
             registry_size: roles.voter.replica.as_ref().map(|replica| replica.state.registry.get_size()),
             panic_count: self.panic_count,

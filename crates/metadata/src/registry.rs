@@ -56,6 +56,11 @@ pub(crate) enum Command {
     AwaitMembers(Vec<MemberRow>),
 }
 
+impl Command {
+    /// Changes nothing.
+    pub const NONE: Self = Self::AwaitMembers(Vec::new());
+}
+
 /// The content of a log entry that is no configuration.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CommandBatch {

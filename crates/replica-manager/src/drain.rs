@@ -45,6 +45,10 @@ struct Remainder {
 }
 
 impl Remainder {
+    fn has_only_registry_role(self) -> bool {
+        self == Self { has_registry_role: true, ..Self::default() }
+    }
+
     fn count_items(self) -> usize {
         usize::from(self.has_live_rooms) + self.undelivered_room_count + self.replay_count
     }
@@ -79,6 +83,7 @@ impl fmt::Display for Remainder {
 enum FailureCause {
     NoProgress { timeout_us: u64 },
     NoServerStays,
+    ImmovableVote,
     UnsyncedBoot,
     Interrupted,
 }
@@ -98,7 +103,7 @@ impl DrainError {
 
     /// Returns whether the node must exit with this error. Otherwise it keeps serving, and its drain may yet complete.
     pub fn requires_exit(&self) -> bool {
-        matches!(self.cause, FailureCause::NoServerStays | FailureCause::Interrupted)
+        matches!(self.cause, FailureCause::NoServerStays | FailureCause::ImmovableVote | FailureCause::Interrupted)
     }
 }
 
@@ -109,6 +114,7 @@ impl fmt::Display for DrainError {
                 format!("it made no progress for {} s (--drain-timeout-s)", timeout_us / 1_000_000)
             }
             FailureCause::NoServerStays => "all other servers are draining or have left".to_owned(),
+            FailureCause::ImmovableVote => "only one server stays, and the registry needs two".to_owned(),
             FailureCause::UnsyncedBoot => "no WAL sync has completed since the start; check the disk".to_owned(),
             FailureCause::Interrupted => "the server was told to stop".to_owned(),
         };
@@ -208,6 +214,8 @@ impl Drain {
             (idle_us >= timeout_us).then_some(DrainError { cause: FailureCause::UnsyncedBoot, remainder })
         } else if idle_us >= MOVE_TIMEOUT_US && cluster.is_whole_cluster_leaving() && !has_unknown_servers() {
             self.build_error(FailureCause::NoServerStays)
+        } else if remainder.has_only_registry_role() && cluster.must_exit_with_vote() {
+            self.build_error(FailureCause::ImmovableVote)
         } else {
             self.build_error(FailureCause::NoProgress { timeout_us }).filter(|_| idle_us >= timeout_us)
         }
@@ -265,7 +273,10 @@ impl Drain {
             transfer_progress_total,
             pending_publication_count,
         };
-        cluster.set_drained(drain.is_complete);
+        let is_idle = now_us >= self.last_move_us + MOVE_TIMEOUT_US;
+        cluster.set_drained(
+            drain.is_complete || is_idle && remainder.has_only_registry_role() && cluster.is_vote_immovable(),
+        );
     }
 
     fn measure_remainder(&self, view: NodeView, cluster: &Cluster, redundancy: &Redundancy) -> Remainder {

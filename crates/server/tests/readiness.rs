@@ -43,7 +43,11 @@ fn an_empty_disk_is_not_ready_while_only_two_servers_run() {
     while servers.len() > 1 {
         let server = servers.pop().unwrap();
         server.request_drain();
-        assert_eq!(server.wait_for_exit(), None);
+        let error = server.wait_for_exit();
+        let has_only_vote = |error: String| {
+            error.contains("only one server stays, and the registry needs two. Not handed over: its vote")
+        };
+        assert_eq!(error.clone().map(has_only_vote), (servers.len() == 1).then_some(true), "{error:?}");
     }
     std::fs::remove_dir_all(options[1].data_directory.as_ref().unwrap()).unwrap();
     let server = TestServer::start(&options[1]);

@@ -1,7 +1,7 @@
 //! The part of the interface through which a node leaves the cluster.
 
-use framelog_metadata::MemberState;
-use framelog_protocol::{Member, ServerId};
+use framelog_metadata::{MemberState, Status};
+use framelog_protocol::Member;
 
 use super::Cluster;
 use crate::registry::DrainState;
@@ -80,29 +80,26 @@ impl Cluster {
         if status.is_disk_forgotten || self.has_duplicate_id() {
             return false;
         }
-        let is_voter = status.voter_ids.contains(&self.state.local.id.node_id.server_id);
-        if self.is_whole_cluster_leaving() {
-            // A lost server may be running behind a partition.
-            return is_voter && self.has_lost_server();
-        }
-        !status.is_vote_released
-            || status.leader_id.is_some() && self.state.sweep.is_active()
-            || is_voter && self.is_majority_pending(&status.voter_ids)
+        let is_awaited = !status.is_vote_released || status.leader_id.is_some() && self.state.sweep.is_active();
+        // Without a successor the server sends no `Request::Leave`.
+        status.needs_leave_confirmation && !self.has_successors() || is_awaited && !self.is_whole_cluster_leaving()
     }
 
-    /// Returns whether the voters that stay are no majority, and other servers may yet make them one. Gossip can show a
-    /// new or a failed server before the registry's leader does.
-    fn is_majority_pending(&self, voter_ids: &[ServerId]) -> bool {
-        let is_staying = |id: &&ServerId| self.iter_staying_members().any(|member| member.id.node_id.server_id == **id);
-        let staying_voter_count = voter_ids.iter().filter(is_staying).count();
-        let is_last_voter_alone = staying_voter_count == 1 && self.count_staying_servers() == 1;
-        2 * staying_voter_count <= voter_ids.len() && (!is_last_voter_alone || self.has_silent_server())
+    /// Returns whether the server has a vote that no other can take: one server stays, and the rest have left or are lost.
+    pub fn is_vote_immovable(&self) -> bool {
+        let own_id = self.state.local.id.node_id.server_id;
+        let others = self.outbox.registry.iter_members().filter(|row| row.server_id != own_id);
+        self.get_registry_status()
+            .is_some_and(|status| status.needs_leave_confirmation && status.voter_ids.contains(&own_id))
+            && self.count_staying_servers() == 1
+            && others.filter(|row| matches!(row.state, MemberState::Running | MemberState::Down)).count() == 1
     }
 
     /// Notes whether nothing needs this node any more. Once that holds for all threads, the server leaves the registry.
+    /// An [immovable vote](Self::is_vote_immovable) does not count, and keeps it from leaving.
     pub fn set_drained(&mut self, is_drained: bool) {
         let state = match is_drained {
-            true if self.has_successors() => DrainState::HandedOver,
+            true if self.has_successors() && !self.is_vote_immovable() => DrainState::HandedOver,
             true => DrainState::Stopping,
             false => DrainState::Needed,
         };
@@ -115,7 +112,14 @@ impl Cluster {
 
     /// Returns whether every thread of the server is drained or stopped, and the registry has been told if it could be.
     pub fn may_exit(&self) -> bool {
+        let is_unconfirmed = |status: &Status| status.needs_leave_confirmation && !status.is_disk_forgotten;
         self.outbox.registry.may_exit
+            && (self.has_duplicate_id() || !self.get_registry_status().is_some_and(is_unconfirmed))
+    }
+
+    /// Returns whether every thread of the server is drained or stopped, and its vote has nowhere to go.
+    pub fn must_exit_with_vote(&self) -> bool {
+        self.outbox.registry.may_exit && self.is_vote_immovable()
     }
 
     /// Announces that this node is about to exit. `is_drained` says that no room needs a replica that is still here.

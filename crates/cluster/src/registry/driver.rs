@@ -6,7 +6,6 @@ use framelog_marker::DiskProof;
 use framelog_metadata::{
     Batch, Config, LineageId, Metadata, Output, Request, RequestId, Status, StoredState, TICK_US, TableVersion,
 };
-use framelog_protocol::ServerId;
 use rustc_hash::FxHashMap;
 
 use super::survey::SurveyBarrier;
@@ -17,7 +16,7 @@ use super::{DrainState, RegistryCall, RegistryCommand, RegistryEvent};
 const COUNTER_INTERVAL_US: u64 = 1_000_000;
 
 /// A server without a vote that cannot tell the registry of its exit for this long is later listed as lost, like one that
-/// has failed. A voter tries again.
+/// has failed. One that has had a vote during its drain tries again.
 const LEAVE_TIMEOUT_US: u64 = 2_000_000;
 
 /// What the host is to carry out after [`RegistryDriver::poll`].
@@ -32,7 +31,6 @@ pub struct RegistryOutput {
 /// The host calls [`Self::poll`] after any other calls, and at [`Self::get_deadline_us`]. Its clock is that of the nodes.
 pub struct RegistryDriver {
     metadata: Metadata,
-    server_id: ServerId,
     thread_count: u16,
     /// The thread index and the call id of each unanswered call.
     callers: FxHashMap<RequestId, (u16, u64)>,
@@ -55,7 +53,6 @@ impl RegistryDriver {
     /// `proof` is the disk marker's for [`StoredState::describe_log`]. The boot id in `config` is that of thread 0.
     pub fn new(now_us: u64, config: Config, thread_count: u16, stored: StoredState, proof: DiskProof) -> Self {
         Self {
-            server_id: config.server_id,
             metadata: Metadata::open(now_us, config, stored, proof),
             thread_count,
             callers: FxHashMap::default(),
@@ -133,9 +130,9 @@ impl RegistryDriver {
         }
     }
 
-    fn has_vote(&self) -> bool {
+    fn must_repeat_leave(&self) -> bool {
         let status = self.get_status();
-        status.voter_ids.contains(&self.server_id) && !status.is_disk_forgotten
+        status.needs_leave_confirmation && !status.is_disk_forgotten
     }
 
     /// For a harness that restarts one thread of a server. A real server restarts as a whole.
@@ -167,7 +164,7 @@ impl RegistryDriver {
                 }
                 Output::Write(batch) => output.batches.push(batch),
                 Output::Response { request_id, result: Err(_) }
-                    if Some(request_id) == self.leave_request_id && self.has_vote() =>
+                    if Some(request_id) == self.leave_request_id && self.must_repeat_leave() =>
                 {
                     self.leave_request_id = None;
                     self.advance_drain(now_us);
@@ -176,6 +173,9 @@ impl RegistryDriver {
                     if let Err(error) = result {
                         tracing::warn!(%error, "the registry may list this server as lost, and not as drained");
                     }
+                    // The nodes need the status that shows the confirmation.
+                    self.next_status_us = 0;
+                    self.publish_state(now_us, output);
                     self.broadcast_event(RegistryEvent::MayExit, output);
                 }
                 Output::Response { request_id, result } => {

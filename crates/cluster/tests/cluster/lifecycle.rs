@@ -1,5 +1,6 @@
 //! Who is in the cluster, and why a node has left, through restarts, lost messages and old disks.
 
+mod random_drains;
 mod votes;
 
 use framelog_cluster::{ApiRequest, ApiResponse, Cluster, Host};
@@ -13,11 +14,34 @@ const UNKNOWN_ROOM: ApiRequest = ApiRequest::InspectRoom { room_id: RoomId(7) };
 /// Does the replica manager's part of a drain, and returns whether the node may exit.
 pub fn poll_drain(network: &mut Network, index: usize) -> bool {
     network.call_node(index, |cluster, _, _| {
-        let is_drained =
-            cluster.is_archive_handed_over() && cluster.is_directory_handed_over() && !cluster.is_needed_by_registry();
-        cluster.set_drained(is_drained);
+        let is_handed_over = cluster.is_archive_handed_over() && cluster.is_directory_handed_over();
+        let is_drained = is_handed_over && !cluster.is_needed_by_registry();
+        cluster.set_drained(is_drained || is_handed_over && cluster.is_vote_immovable());
         is_drained && cluster.may_exit()
     })
+}
+
+/// Returns whether a draining node exits although its drain is incomplete, so that its disk must be kept.
+fn must_exit_with_disk(network: &mut Network, index: usize) -> bool {
+    network.call_node(index, |cluster, _, _| cluster.is_whole_cluster_leaving() || cluster.must_exit_with_vote())
+}
+
+/// Drains the nodes one after another. The last two must keep their disks.
+pub fn stop_gradually(network: &mut Network, indices: std::ops::Range<usize>) {
+    (indices.start..indices.end - 2).for_each(|index| drain_nodes(network, &[index]));
+    (indices.end - 2..indices.end).for_each(|index| drain_node_with_vote(network, index));
+}
+
+fn drain_node_with_vote(network: &mut Network, index: usize) {
+    network.call_node(index, |cluster, _, _| cluster.begin_drain());
+    for _ in 0..60 {
+        network.run_for_ms(500);
+        assert!(!poll_drain(network, index), "node {index} has completed its drain with a needed vote");
+        if must_exit_with_disk(network, index) {
+            return exit_nodes(network, &[index]);
+        }
+    }
+    panic!("the drain of node {index} does not end");
 }
 
 pub fn drain_nodes(network: &mut Network, indices: &[usize]) {
@@ -246,10 +270,12 @@ fn an_old_disk_that_names_crashed_servers_causes_no_refusal() {
 
 #[test]
 fn a_drain_that_leaves_one_server_is_a_handover() {
-    for groups in [&[&[1, 2][..]][..], &[&[1], &[2]]] {
+    for is_simultaneous in [false, true] {
         let mut network = Network::new(91).with_servers(3);
         let room_ids = create_ended_rooms(&mut network, 10);
-        groups.iter().for_each(|indices| drain_nodes(&mut network, indices));
+        is_simultaneous.then(|| network.call_node(2, |cluster, _, _| cluster.begin_drain()));
+        drain_nodes(&mut network, &[1]);
+        drain_node_with_vote(&mut network, 2);
         let mut network = network.with_servers(2);
         // No other server could take their votes.
         crate::registry::recover_registry(&mut network, 0, &[1, 2]).unwrap();

@@ -32,6 +32,9 @@ pub(super) struct Origin {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Waiter {
     Client(Origin),
+    /// A `Request::Leave`, which is answered after a second entry. With that the voters store that the first is committed, so
+    /// a sweep, which starts from the applied state, does not await the server.
+    Departure(Origin),
     Member(ServerId),
     IdBlock,
 }
@@ -127,9 +130,10 @@ impl Requests {
                     if is_feed { &mut self.feed_queries } else { &mut self.queries }.push((origin, request));
                 }
             }
-            Request::Leave => {
-                self.add_command(waiter, Command::SetMemberState { server_id, boot_id, state: MemberState::Left })
-            }
+            Request::Leave => self.add_command(
+                Waiter::Departure(origin),
+                Command::SetMemberState { server_id, boot_id, state: MemberState::Left },
+            ),
             _ => self.add_command(waiter, Command::Request { server_id, request }),
         }
     }
@@ -147,6 +151,7 @@ impl Requests {
                         self.waiters.remove(&waiter);
                         match (waiter, outcome) {
                             (Waiter::Client(origin), Outcome::Answer(result)) => self.add_result(origin, result),
+                            (Waiter::Departure(origin), _) => self.add_command(Waiter::Client(origin), Command::NONE),
                             (Waiter::Member(server_id), _) => server_ids.push(server_id),
                             (_, Outcome::Reserved(numbers)) => (self.id_numbers, self.reserved_us) = (numbers, now_us),
                             (Waiter::IdBlock, Outcome::Answer(_)) => unreachable!("`ReserveIds` has no answer"),

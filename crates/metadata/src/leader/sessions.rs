@@ -22,10 +22,19 @@ struct Session {
     boot_id: BootId,
     report: Report,
     reported_us: u64,
-    /// When the first report of the current drain arrived.
-    draining_since_us: Option<u64>,
     is_ready: bool,
-    is_vote_released: bool,
+    vote: VoteState,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum VoteState {
+    Needed,
+    /// The other voters must store an entry after `leave_index`. The first `Request::Leave` since the release sets it.
+    Released {
+        leave_index: Option<u64>,
+    },
+    /// The leader has accepted the server's `Request::Leave`.
+    Leaving,
 }
 
 #[derive(Default)]
@@ -37,6 +46,8 @@ pub(super) struct Sessions {
     obstacles: BTreeMap<ServerId, ReadinessObstacle>,
     /// The failure version with which all servers were last asked for a survey. `None` while no server starts.
     announced_failure_version: Option<u64>,
+    /// The log's last index at the latest two passes, the older one first.
+    recent_indices: [u64; 2],
     pub max_promise: Epoch,
 }
 
@@ -58,14 +69,10 @@ impl Sessions {
         self.has_starting_servers |= !report.is_ready && !report.is_draining;
         let previous = self.sessions.get(&server_id).filter(|session| session.boot_id == boot_id);
         let is_ready = report.is_ready || previous.is_some_and(|session| session.is_ready);
-        let is_vote_released = previous.is_some_and(|session| session.is_vote_released);
-        let reported_us = context.now_us;
-        let draining_since_us =
-            report.is_draining.then(|| previous.and_then(|session| session.draining_since_us).unwrap_or(reported_us));
+        let vote = previous.map_or(VoteState::Needed, |session| session.vote);
         let omitted_rows = report.omitted_members.iter().filter(|row| registry.members.must_await(row));
         let omitted_rows = Vec::from_iter(omitted_rows.copied());
-        self.sessions
-            .insert(server_id, Session { boot_id, report, reported_us, draining_since_us, is_ready, is_vote_released });
+        self.sessions.insert(server_id, Session { boot_id, report, reported_us: context.now_us, is_ready, vote });
 
         let info = MemberInfo { server_id, zone, disk_id, boot_id, state: MemberState::Running };
         let registered = registry.members.get_row(server_id).map(|row| row.info);
@@ -91,13 +98,27 @@ impl Sessions {
             has_starting_servers: self.has_starting_servers,
             is_ready: session.is_ready,
             readiness_obstacle: self.obstacles.get(&server_id).cloned(),
-            is_vote_released: session.is_vote_released,
+            is_vote_released: session.vote != VoteState::Needed,
         };
         context.send_message(server_id, Message::ReportReply(reply));
     }
 
-    pub fn is_vote_released(&self, server_id: ServerId) -> bool {
-        self.sessions.get(&server_id).is_some_and(|session| session.is_vote_released)
+    /// Returns whether the leader may log the server's `Request::Leave`. The server repeats one that is dropped.
+    pub fn accept_leave(&mut self, now_us: u64, replica: &Replica, server_id: ServerId) -> bool {
+        let Some(session) = self.sessions.get_mut(&server_id) else { return false };
+        let VoteState::Released { leave_index } = &mut session.vote else { return session.vote == VoteState::Leaving };
+        let leave_index = *leave_index.get_or_insert(self.recent_indices[0]);
+        let is_accepted = self.is_vote_dispensable(now_us, replica, server_id, leave_index + 1);
+        if let Some(session) = self.sessions.get_mut(&server_id).filter(|_| is_accepted) {
+            session.vote = VoteState::Leaving;
+        }
+        is_accepted
+    }
+
+    pub fn find_released_voter(&self, replica: &Replica) -> Option<ServerId> {
+        let mut voter_ids = replica.get_configuration().iter_voters().map(|voter| voter.server_id);
+        voter_ids
+            .find(|id| self.sessions.get(id).is_some_and(|session| matches!(session.vote, VoteState::Released { .. })))
     }
 
     fn get_silence_us(&self, now_us: u64, server_id: ServerId) -> u64 {
@@ -160,23 +181,21 @@ impl Sessions {
         Some(candidates.into_values().collect())
     }
 
-    /// Returns whether draining servers may exit with their votes: the healthy voters are a majority, or no failed server
-    /// can return to make them one. A server that has not reported since `since_us` may have failed.
-    fn can_release_voters(&self, now_us: u64, replica: &Replica, since_us: u64) -> bool {
-        let (members, voters) = (&replica.state.registry.members, &replica.get_configuration().voters);
-        let find_report = |row: &MemberRow| {
-            let is_current = |session: &&Session| session.reported_us >= since_us || session.report.is_draining;
-            self.find_session(now_us, row).filter(is_current).map(|session| &session.report)
+    /// Returns whether the server has no vote, or the other voters that have not left are a majority, each of which runs
+    /// and has stored the log up to `min_index`.
+    fn is_vote_dispensable(&self, now_us: u64, replica: &Replica, server_id: ServerId, min_index: u64) -> bool {
+        let (members, configuration) = (&replica.state.registry.members, replica.get_configuration());
+        let is_remaining = |voter: &&Peer| {
+            let session = members.get_row(voter.server_id).and_then(|row| self.find_session(now_us, row));
+            voter.server_id != server_id
+                && replica.get_matched_index(voter) >= min_index
+                && session.is_some_and(|Session { report, vote, .. }| {
+                    report.peer == **voter && !report.is_impaired && *vote != VoteState::Leaving
+                })
         };
-        let is_healthy = |voter: &&Peer| {
-            let report = members.get_row(voter.server_id).and_then(find_report);
-            report.is_some_and(|report| report.peer == **voter && !report.is_draining && !report.is_impaired)
-        };
-        let has_failed = |row: &MemberRow| {
-            matches!(row.info.state, MemberState::Running | MemberState::Down)
-                && find_report(row).is_none_or(|report| report.is_impaired && !report.is_draining)
-        };
-        2 * voters.iter().filter(is_healthy).count() > voters.len() || !members.iter_rows().any(has_failed)
+        // A proposed change may be about to give a learner a vote.
+        !configuration.has_peer_on(server_id)
+            || configuration.iter_halves().all(|half| 2 * half.iter().filter(is_remaining).count() > half.len())
     }
 
     /// Returns the servers that have become ready, owe a survey, or have gained or lost the release of their votes.
@@ -194,23 +213,23 @@ impl Sessions {
         self.obstacles =
             verdicts.into_iter().filter_map(|(server_id, obstacle)| Some((server_id, obstacle?))).collect();
         self.has_starting_servers = false;
-        let find_drain_start = |voter: &Peer| self.sessions.get(&voter.server_id)?.draining_since_us;
-        let latest_drain_us = replica.get_configuration().voters.iter().filter_map(find_drain_start).max();
-        let can_release_voters = is_settled && self.can_release_voters(now_us, replica, latest_drain_us.unwrap_or(0));
+        self.recent_indices = [self.recent_indices[1], replica.get_last_position().index];
+        let is_released = |server_id: &ServerId| {
+            !replica.get_configuration().has_peer_on(*server_id)
+                || is_settled && self.is_vote_dispensable(now_us, replica, *server_id, 0)
+        };
+        let draining = self.sessions.iter().filter(|(_, session)| session.report.is_draining);
+        let released_ids = BTreeSet::from_iter(draining.map(|(server_id, _)| *server_id).filter(is_released));
         for (server_id, session) in &mut self.sessions {
             session.is_ready |= changed_server_ids.contains(server_id);
             let is_running = now_us < session.reported_us + SILENCE_TIMEOUT_US;
             self.has_starting_servers |= is_running && !session.is_ready && !session.report.is_draining;
-            if session.report.is_draining {
-                let has_left = (registry.members.get_row(*server_id))
-                    .is_some_and(|row| row.info.state == MemberState::Left && row.info.boot_id == session.boot_id);
-                // A proposed change may be about to give a learner a vote.
-                let has_no_vote = !replica.get_configuration().has_peer_on(*server_id);
-                let is_released = has_left || has_no_vote || can_release_voters;
-                if std::mem::replace(&mut session.is_vote_released, is_released) != is_released {
-                    changed_server_ids.insert(*server_id);
-                }
-            }
+            session.vote = match (session.vote, released_ids.contains(server_id)) {
+                (VoteState::Needed, true) => VoteState::Released { leave_index: None },
+                (VoteState::Released { .. }, false) => VoteState::Needed,
+                _ => continue,
+            };
+            changed_server_ids.insert(*server_id);
         }
         // The others would learn of a starting server, or of a failure beside it, only with their next reports.
         let failure_version = (!self.obstacles.is_empty()).then_some(registry.get_failure_version());

@@ -7,7 +7,7 @@ use framelog_protocol::RoomId;
 use super::{inspect_room, skip_minutes};
 use crate::handover::NOT_FOUND;
 use crate::harness::{Network, get_node_index};
-use crate::lifecycle::drain_nodes;
+use crate::lifecycle::{drain_nodes, stop_gradually};
 
 /// What one of the first servers does. The last two stay on the majority's side.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -100,7 +100,7 @@ fn no_server_that_starts_behind_a_partition_gets_its_rooms_denied() {
 fn the_last_server_of_a_gradual_full_stop_denies_no_room_of_the_others() {
     let mut network = create_network(0, 5);
     let room_id = network.create_room(0, None).unwrap().room_id;
-    (0..5).for_each(|index| drain_nodes(&mut network, &[index]));
+    stop_gradually(&mut network, 0..5);
     network.add_server(1, 1);
     for index in 0..6 {
         network.nodes[index].side = usize::from(index < 4);

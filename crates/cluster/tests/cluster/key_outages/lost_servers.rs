@@ -4,7 +4,7 @@ use framelog_cluster::{ApiRequest, ApiResponse, RoomPhase};
 
 use super::Execution;
 use crate::harness::{Network, get_node_index};
-use crate::lifecycle::{drain_nodes, exit_nodes, poll_drain};
+use crate::lifecycle::{drain_nodes, exit_nodes, poll_drain, stop_gradually};
 use crate::registry::{recover_as_suggested, recover_registry};
 
 /// Node 0 dies and is replaced under a new id, and then node 2 dies. Node 1 may restart before the replacement.
@@ -70,7 +70,7 @@ fn a_gradual_full_stop_makes_no_second_room_and_no_server_indispensable() {
         for mask in 1u32..1 << (server_count - 1) {
             let mut network = Network::new(mask.into()).with_servers(server_count);
             network.config.seed_addresses = network.nodes.iter().map(|node| node.member.peer_address).collect();
-            (0..server_count).for_each(|index| drain_nodes(&mut network, &[index]));
+            stop_gradually(&mut network, 0..server_count);
             for index in 0..server_count {
                 network.nodes[index].side = (mask >> index & 1) as usize;
                 network.start_node(index);
@@ -136,7 +136,7 @@ fn keys_resume_after_two_crashes_that_follow_the_scale_in_of_a_zone() {
 fn restart_gradually_stopped_cluster_in_partition() -> Network {
     let mut network = Network::new(0).with_servers(5);
     network.config.seed_addresses = network.nodes.iter().map(|node| node.member.peer_address).collect();
-    (0..5).for_each(|index| drain_nodes(&mut network, &[index]));
+    stop_gradually(&mut network, 0..5);
     network.add_server(1, 1);
     for index in 0..6 {
         network.nodes[index].side = usize::from(index >= 4);

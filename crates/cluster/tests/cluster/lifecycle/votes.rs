@@ -1,6 +1,6 @@
 //! A drain completes only if the registry can go on without the server's vote.
 
-use super::{is_api_complete, poll_drain};
+use super::{is_api_complete, must_exit_with_disk, poll_drain};
 use crate::harness::Network;
 
 fn begin_drains(network: &mut Network, indices: &[usize]) {
@@ -108,12 +108,32 @@ fn a_voter_that_drains_before_the_death_of_another_is_noticed_waits_for_its_rebo
 }
 
 #[test]
-#[should_panic(expected = "two drains have completed, and the registry needs their votes")]
-fn known_issue_servers_that_are_added_after_a_scale_in_to_one_server_get_the_votes() {
+fn servers_that_are_added_after_a_scale_in_to_one_server_get_the_votes() {
     let mut network = Network::new(5).with_servers(3);
     begin_drains(&mut network, &[1, 2]);
-    run_drains(&mut network, &[1, 2], 5000);
+    assert_eq!(run_drains(&mut network, &[1, 2], 5000), 1);
     (1..3).for_each(|zone_index| network.add_server(zone_index, 1));
     assert_eq!(run_drains(&mut network, &[1, 2], 10_000), 0);
     assert!(is_api_complete(&mut network, 0), "two drains have completed, and the registry needs their votes");
+}
+
+#[test]
+fn a_voter_that_drains_after_another_has_crashed_in_its_drain_waits_for_its_reboot() {
+    for (crash_delay_ms, drain_delay_ms) in [(30, 50), (150, 500), (400, 2000)] {
+        let mut network = Network::new(7).with_servers(3);
+        let leader_id = network.call_node(0, |cluster, _, _| cluster.get_registry_status().unwrap().leader_id.unwrap());
+        let [leader_index, dead_index, draining_index] = [0, 1, 2].map(|offset| (leader_id.0 as usize + offset) % 3);
+        begin_drains(&mut network, &[dead_index]);
+        network.run_for_ms(crash_delay_ms);
+        network.stop_node(dead_index);
+        network.run_for_ms(drain_delay_ms);
+        begin_drains(&mut network, &[draining_index]);
+        assert_eq!(run_drains(&mut network, &[draining_index], 10_000), 1, "delay of {drain_delay_ms} ms");
+        assert!(!must_exit_with_disk(&mut network, draining_index), "delay of {drain_delay_ms} ms");
+        network.nodes[dead_index].host_memory = Default::default();
+        network.start_node(dead_index);
+        assert_eq!(run_drains(&mut network, &[draining_index], 10_000), 0, "delay of {drain_delay_ms} ms");
+        network.run_for_ms(2000);
+        assert!(is_api_complete(&mut network, leader_index), "delay of {drain_delay_ms} ms");
+    }
 }
