@@ -21,7 +21,7 @@ A voter that can never meet the rule exits with status 2: when no server stays, 
 | Drop the exception for draining servers' reports | It fixes this trigger only. |
 | **Never exit with a vote:** shrink to two voters, or one, at the drain's end | Built first. It passed the random test with no allowance for later reboots, and failed six fault tests of `crates/cluster`. Three require that a drained server's restart restores the majority beside a dead one, and the others stop all servers one by one. |
 | Block the second of the last two drains | Stopping a cluster one server at a time would never end. |
-| Require an entry *after* the request | It delayed the answer by 0.1 s. While rooms keep ending, a drain is complete only for instants, and `a_server_that_was_never_ready_drains_while_rooms_are_created` missed its one. |
+| Require an entry *after* the request | It delayed the answer by 0.1 s, for no gain: a death 0.2 s before the exit equals one after it. |
 | Count only voters that do not drain | Both of two simultaneous drains would exit with status 2. One can be disposable. |
 | **An acknowledged majority that has not left** | Chosen. |
 
@@ -39,6 +39,13 @@ Seed 1152 of 1,500 found another cause. A zone with most voters lost power just 
 `Leave` is now answered after a second entry, with which the voters store the first one's commit.
 
 `a_voter_that_drains_after_another_has_crashed_in_its_drain_waits_for_its_reboot` is the tester's case. Five tests required that the last two drains of a cluster complete. They now require that those do not, and stop the servers as before.
+
+## A drain that ended by chance
+
+The change made `a_server_that_was_never_ready_drains_while_rooms_are_created` fail. My guess was that the slower `Leave` was the cause, and a faster one did not help.
+On three servers the draining one keeps its replicas, and each room that ends gives it one more result to hand over. At 50 ends a second its remainder was empty once in the 5 s after its rooms were confirmed.
+
+A result now does not count for a second if the room's leader had confirmed the drain up to the end, because two servers that stay have the log and make that result too.
 
 ## Leads from reading
 

@@ -1,5 +1,6 @@
 //! The archive of one node: its interface, and the order of its work.
 
+use std::collections::BTreeSet;
 use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
@@ -268,7 +269,16 @@ impl Archive {
     /// Returns the number of records that two servers that stay, or the only one, have not acknowledged since
     /// [`Self::begin_drain`]. One server suffices for a record that this node has not stored.
     pub fn count_records_to_hand_over(&self, membership: &dyn Membership) -> usize {
-        self.tracker.count_not_handed_over(self.iter_unstored_rooms(), membership)
+        self.count_other_records_to_hand_over(&BTreeSet::new(), membership)
+    }
+
+    /// Like [`Self::count_records_to_hand_over`], without the records of `exempt_ids`.
+    pub fn count_other_records_to_hand_over(
+        &self,
+        exempt_ids: &BTreeSet<RoomId>,
+        membership: &dyn Membership,
+    ) -> usize {
+        self.tracker.count_not_handed_over(self.iter_unstored_rooms(), exempt_ids, membership)
     }
 
     /// Returns the rooms whose write has failed or whose replay is damaged.

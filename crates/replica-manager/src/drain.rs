@@ -3,6 +3,7 @@
 
 mod redirects;
 
+use std::collections::BTreeSet;
 use std::fmt;
 
 use framelog_cluster::Cluster;
@@ -149,6 +150,9 @@ pub(crate) struct Drain {
     /// When the drain began, or leadership or a replica last moved away. A match that ends is no such progress.
     last_move_us: u64,
     redirects: Redirects,
+    /// The live rooms whose leaders have confirmed that two other servers hold them, and those that have just ended in
+    /// that state. Those servers make the results too. Without this, rooms that keep ending would let a drain end only by chance.
+    confirmed_room_ids: BTreeSet<RoomId>,
 }
 
 impl Drain {
@@ -234,6 +238,15 @@ impl Drain {
         if !self.has_begun() {
             return;
         }
+        let is_confirmed = |summary: &RoomSummary| match summary.room.get_ended_us() {
+            Some(ended_us) => {
+                view.now_us < ended_us + MOVE_TIMEOUT_US && self.confirmed_room_ids.contains(&summary.room_id)
+            }
+            None => {
+                summary.get_replica().is_voter(view.get_local().id) && redundancy.is_replica_handed_over(view, *summary)
+            }
+        };
+        self.confirmed_room_ids = view.iter_rooms().filter(is_confirmed).map(|summary| summary.room_id).collect();
         let (now_us, remainder) = (view.now_us, self.measure_remainder(view, cluster, redundancy));
         let transfer_progress_total =
             cluster.get_metrics().archive_progress_total + view.history.get_handover_progress_total();
@@ -287,7 +300,8 @@ impl Drain {
             has_live_rooms: view.iter_live_rooms().any(is_needed),
             leaderless_room_id: leaderless_rooms.find(|summary| is_needed(*summary)).map(|summary| summary.room_id),
             undelivered_room_count: 0,
-            replay_count: cluster.count_replays_to_hand_over() + view.history.count_dependent_rooms(),
+            replay_count: cluster.count_other_replays_to_hand_over(&self.confirmed_room_ids)
+                + view.history.count_dependent_rooms(),
             has_directory_records: !cluster.is_directory_handed_over(),
             has_registry_role: cluster.is_needed_by_registry(),
             has_redirects: self.is_needed_for_redirects(view, cluster),
@@ -297,7 +311,9 @@ impl Drain {
             let (room_id, room) = (summary.room_id, summary.room);
             // The archive hears of an end later in the turn.
             let has_just_ended = room.get_ended_us().is_some_and(|ended_us| now_us < ended_us + MOVE_TIMEOUT_US);
-            remainder.replay_count += usize::from(has_just_ended && !cluster.has_result(room_id));
+            remainder.replay_count += usize::from(
+                has_just_ended && !cluster.has_result(room_id) && !self.confirmed_room_ids.contains(&room_id),
+            );
             remainder.undelivered_room_count += usize::from(
                 room.has_undelivered_frames(now_us) && count_staying_replicas(view, summary) == 0
                     || self.is_needed_for_repair(view, summary),

@@ -115,13 +115,17 @@ impl Tracker {
     pub fn count_not_handed_over(
         &self,
         unstored_ids: impl Iterator<Item = RoomId>,
+        exempt_ids: &BTreeSet<RoomId>,
         membership: &dyn Membership,
     ) -> usize {
         let required_count = self.planner.count_possible_copies(membership).max(1);
         let count_copies =
             |holders: &Holders| self.planner.count_copies(holders, Evidence::AcknowledgedInDrain, membership);
+        let unstored_ids = unstored_ids.filter(|room_id| !exempt_ids.contains(room_id));
         let unstored = unstored_ids.filter_map(|room_id| self.get_holders(room_id));
+        let exempt = exempt_ids.iter().filter_map(|room_id| self.get_holders(*room_id));
         self.count_rooms(|holders| count_copies(holders) < required_count)
+            - exempt.filter(|holders| count_copies(holders) < required_count).count()
             - unstored.filter(|holders| (1..required_count).contains(&count_copies(holders))).count()
     }
 

@@ -1,7 +1,9 @@
 //! The part of the interface through which a node leaves the cluster.
 
+use std::collections::BTreeSet;
+
 use framelog_metadata::{MemberState, Status};
-use framelog_protocol::Member;
+use framelog_protocol::{Member, RoomId};
 
 use super::Cluster;
 use crate::registry::DrainState;
@@ -24,6 +26,11 @@ impl Cluster {
     /// Returns the number of results and replays that the servers that stay have not acknowledged during the drain.
     pub fn count_replays_to_hand_over(&self) -> usize {
         self.state.archive.count_records_to_hand_over(self.state.membership.get_view())
+    }
+
+    /// Like [`Self::count_replays_to_hand_over`], without those of `exempt_ids`.
+    pub fn count_other_replays_to_hand_over(&self, exempt_ids: &BTreeSet<RoomId>) -> usize {
+        self.state.archive.count_other_records_to_hand_over(exempt_ids, self.state.membership.get_view())
     }
 
     /// Returns whether no results or replays are left to hand over.
