@@ -29,5 +29,5 @@ A review called this fixable, because the poll sees the empty disk: `decide_reco
 The poll is the same as in the first row above, so the rule also sweeps after a reboot beside *one* empty or forgotten disk. A sweep is more than a pause. It starts from the applied state, sets `has_gap` for every cursor,
 adopts rooms that never got tokens, and can contest their keys. That trades a wrong answer with two damaged disks for weaker answers with one, which the guarantees cover. I undid it.
 
-**Left to try.** The rooms' servers have evidence that the poll lacks: a room with a player was registered. After such a poll the group could keep its log and lineage, hold back only keys and denials until every member has checked
+**Left to try then, and [built since](../registry/audits.md).** The rooms' servers have evidence that the poll lacks: a room with a player was registered. After such a poll the group could keep its log and lineage, hold back only keys and denials until every member has checked
 its rooms against it, and sweep if one with a player is unknown. That is a new step of the protocol. It would wait for every silent member, and still miss rooms that nobody has joined.

@@ -56,7 +56,8 @@ mod tests {
 
     #[test]
     fn a_truncated_or_altered_cursor_is_rejected() {
-        let position = Some(framelog_metadata::FeedCursor { lineage_id: LineageId(7), next_sequence: 300 });
+        let position =
+            Some(framelog_metadata::FeedCursor { lineage_id: LineageId(7), audit_count: 0, next_sequence: 300 });
         let cursor = FeedCursor { position, deferred_room_ids: [RoomId(u64::MAX)].into(), has_gap: false };
         let bytes = cursor.encode();
         assert_eq!(FeedCursor::decode(&bytes, 0), Some(cursor));

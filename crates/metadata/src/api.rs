@@ -305,6 +305,8 @@ pub struct RoomPage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FeedCursor {
     pub lineage_id: LineageId,
+    /// The audits so far. After another, the cursor goes back to the end of the feed that had survived.
+    pub audit_count: u32,
     pub next_sequence: u64,
 }
 

@@ -38,7 +38,7 @@ pub use host::*;
 pub use ids::{ClusterId, DiskId, LineageId};
 pub use members::TableVersion;
 pub use metadata::Metadata;
-pub use recovery::{Decision, VoterAnswer, decide_recovery};
+pub use recovery::{Decision, VoterAnswer, decide_recovery, needs_audit};
 pub use registry::RegistrySize;
 pub use storage::{Batch, LOG_ID, RestoreError, StoredState};
 pub use timing::TICK_US;

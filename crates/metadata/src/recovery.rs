@@ -12,7 +12,7 @@ use rand::Rng;
 
 pub(crate) use self::decision::get_recovery_quorum;
 use self::decision::{Answers, Poll};
-pub use self::decision::{Decision, VoterAnswer, decide_recovery};
+pub use self::decision::{Decision, VoterAnswer, decide_recovery, needs_audit};
 use crate::configuration::View;
 use crate::context::Context;
 use crate::host::Destination;
@@ -218,7 +218,7 @@ impl Recovery {
     /// current leader can tell it, so a server that has just started waits for that.
     fn decide(&mut self, context: &Context, voter: &Voter, poll: &Poll) -> Decision {
         let decision = match poll.decide(get_members(context, voter).has_three_zones()) {
-            Decision::KeepLog if self.must_discard_logs(poll.view) => Decision::Sweep,
+            Decision::KeepLog if self.must_discard_logs(poll.view) || voter.has_lost_commits() => Decision::Sweep,
             decision => decision,
         };
         self.needs_members = decision == Decision::Sweep;
@@ -252,7 +252,8 @@ impl Recovery {
             )
         };
         let is_best = answers.values().map(get_priority).max() == Some(get_priority(&answers[&own_id]));
-        let needs_recovery = poll.needs_recovery() || self.excluded_epoch > poll.view.position.epoch;
+        let needs_recovery =
+            poll.needs_recovery() || voter.has_lost_commits() || self.excluded_epoch > poll.view.position.epoch;
         let is_due = is_best && needs_recovery || self.must_discard_logs(poll.view);
         self.needs_members = false;
         if is_due && self.decide(context, voter, &poll) != Decision::Wait && context.now_us >= self.next_attempt_us {
@@ -296,6 +297,12 @@ impl Recovery {
             sweeps = view.extend_sweeps(registry.get_lineage_id());
             self.started_lineage_id = Some(registry.get_lineage_id());
             attempt.promises.values().for_each(|status| registry.await_server(status.peer.server_id, status.peer.zone));
+        } else if needs_audit(&poll.classify_halves()) {
+            tracing::warn!("an old disk could hide commits of the registry, so every server reports its rooms");
+            let copy = Some(&context.members)
+                .filter(|copy| copy.get_version().version > registry.members.get_version().version);
+            let members = copy.unwrap_or(&registry.members).clone();
+            registry.start_audit(context.random.random_range(1..1 << 63), &members);
         } else {
             registry.restart_ids(context.random.random_range(1..1 << 63));
         }

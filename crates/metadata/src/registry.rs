@@ -1,6 +1,7 @@
 //! The replicated state. Applying an entry is deterministic, and takes a time that does not grow with the number of rooms.
 
 mod adoption;
+mod audit;
 mod feed;
 mod keys;
 mod membership;
@@ -18,6 +19,7 @@ use std::ops::Range;
 use framelog_protocol::{BootId, RoomId, ServerId};
 use serde::{Deserialize, Serialize};
 
+use self::audit::AuditState;
 use self::feed::Feed;
 use self::keys::{KeyHash, KeyRow, Keys};
 use self::namespaces::Namespaces;
@@ -85,6 +87,9 @@ struct Header {
     ids: RoomIds,
     /// The earlier lineages, each with the end of its feed in the log that has survived.
     ancestors: Vec<(LineageId, u64)>,
+    audit_state: AuditState,
+    /// The end of the feed at the start of each audit. Lost commits may have had other rooms from there on.
+    audit_sequences: Vec<u64>,
     /// The member table's version at the latest failure or departure.
     failure_version: u64,
     /// The lost rooms from this id on are still to be compared with the time of the latest `ExpireResults`.
@@ -178,6 +183,7 @@ impl Registry {
 
     fn apply_request(&mut self, server_id: ServerId, request: Request) -> RequestResult {
         match request {
+            _ if self.audit_report(&request) => {}
             Request::RegisterRoom { room_id, key } => return self.register_room(room_id, key.as_ref()),
             Request::EndRoom { room_id, retention } => self.report_end(room_id, retention),
             Request::DiscardRoom { room_id, retention } => self.discard_room(room_id, retention),

@@ -207,7 +207,7 @@ impl Roles {
         self.recovery.excluded_epoch = max_promise.max(context.get_competing_epoch()).unwrap_or_default();
         let has_excluded_server =
             self.leader.as_ref().is_some_and(|leader| self.recovery.excluded_epoch > leader.leadership.epoch);
-        if has_leader && !has_excluded_server {
+        if has_leader && !has_excluded_server && !(self.leader.is_some() && self.voter.has_lost_commits()) {
             self.leader_known_us = context.now_us;
         }
         let is_involved = self.voter.replica.is_some() || context.get_view().configuration.has_voter_on(own_id);

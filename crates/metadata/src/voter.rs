@@ -45,6 +45,11 @@ impl Voter {
         matches!(self.task, Some(Task::EpochStart(..) | Task::Download(_)))
     }
 
+    /// Returns whether an audit has found a room that the applied state lacks.
+    pub fn has_lost_commits(&self) -> bool {
+        self.replica.as_ref().is_some_and(|replica| replica.state.registry.has_lost_commits())
+    }
+
     pub fn has_task(&self) -> bool {
         self.task.is_some()
     }

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use framelog_protocol::{BootId, ServerId};
 
-use crate::api::{MemberState, Request, RequestId, RequestResult, Response};
+use crate::api::{MemberState, Request, RequestError, RequestId, RequestResult, Response};
 use crate::codec::{count_encoded_bytes, pack_items};
 use crate::context::Context;
 use crate::members::SweepState;
@@ -19,6 +19,8 @@ use crate::timing::{BATCH_INTERVAL_US, REPORT_INTERVAL_US};
 const MAX_PENDING_COUNT: usize = 1 << 16;
 /// A block's ids are handed out for this long, which leaves the rest of its lifetime for their registration.
 const BLOCK_USE_US: u64 = BLOCK_LIFETIME_S as u64 * 1_000_000 / 3;
+/// Most audits take less than this. Until then a request that must wait for one is dropped, and so repeated, not refused.
+const AUDIT_GRACE_US: u64 = 2 * REPORT_INTERVAL_US;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Origin {
@@ -67,11 +69,12 @@ pub(super) struct Requests {
     id_numbers: Range<u64>,
     reserved_us: u64,
     has_expired_rows: bool,
+    started_us: u64,
 }
 
 impl Requests {
     pub fn new(now_us: u64) -> Self {
-        Self { logged_clock_us: now_us, ..Self::default() }
+        Self { logged_clock_us: now_us, started_us: now_us, ..Self::default() }
     }
 
     pub fn has_ids(&self) -> bool {
@@ -202,7 +205,9 @@ impl Requests {
             replica.confirm_read(self.read_count);
         }
         replica.process_ready(context);
-        for ((server_id, boot_id), results) in take(&mut self.results) {
+        let is_audit_recent = replica.state.registry.is_auditing() && now_us < self.started_us + AUDIT_GRACE_US;
+        for ((server_id, boot_id), mut results) in take(&mut self.results) {
+            results.retain(|(_, result)| !(is_audit_recent && matches!(result, Err(RequestError::Sweeping { .. }))));
             for results in pack_items(results, count_encoded_bytes) {
                 context.send_message(server_id, Message::Responses { boot_id, results });
             }

@@ -67,6 +67,16 @@ pub fn decide_recovery(halves: &[Vec<(Zone, VoterAnswer)>], has_view_entry: bool
     }
 }
 
+/// Returns whether a commit could be hidden, although the decision is [`Decision::KeepLog`], if one unverified log is old.
+pub fn needs_audit(halves: &[Vec<(Zone, VoterAnswer)>]) -> bool {
+    halves.iter().any(|half| {
+        let count_voters = |answer| half.iter().filter(|voter| voter.1 == answer).count();
+        let unverified_count = count_voters(VoterAnswer::UnverifiedLog);
+        let other_log_count = count_voters(VoterAnswer::ListedRun) + unverified_count.saturating_sub(1);
+        2 * other_log_count < half.len()
+    })
+}
+
 pub(super) struct Poll<'a> {
     /// The latest configuration that the best log has applied or any server knows to be committed.
     pub view: &'a View,
@@ -127,10 +137,13 @@ impl Poll<'_> {
         }
     }
 
-    pub fn decide(&self, has_three_zones: bool) -> Decision {
+    pub fn classify_halves(&self) -> Vec<Vec<(Zone, VoterAnswer)>> {
         let classify_half = |half: &[Peer]| half.iter().map(|voter| (voter.zone, self.classify_voter(voter))).collect();
-        let halves = Vec::from_iter(self.view.configuration.iter_halves().map(classify_half));
-        decide_recovery(&halves, self.has_view_entry(), has_three_zones)
+        self.view.configuration.iter_halves().map(classify_half).collect()
+    }
+
+    pub fn decide(&self, has_three_zones: bool) -> Decision {
+        decide_recovery(&self.classify_halves(), self.has_view_entry(), has_three_zones)
     }
 
     /// Returns whether most voters of a half are in a sweep that overlooks `view`, so that it can neither commit nor recover.

@@ -3,6 +3,7 @@
 use framelog_protocol::{BootId, ServerId, Zone};
 
 use super::Registry;
+use super::audit::AuditState;
 use super::paged_map::PagedMap;
 use crate::api::{MemberInfo, MemberState, RequestError, SweepStage};
 use crate::ids::{DiskId, LineageId, TableId};
@@ -24,6 +25,13 @@ impl Registry {
         }
         (self.header.lineage_id, self.header.lineage_started_at_s) = (lineage_id, self.get_clock_s());
         self.header.ids.start_range(lineage_id.0);
+        self.header.ids.forget_audited_ranges();
+        self.header.audit_state = AuditState::None;
+        self.await_all_members(TableId(lineage_id.0), members);
+    }
+
+    /// Replaces the member table with `members`, in which every server that may have rooms is to report them.
+    pub(super) fn await_all_members(&mut self, table_id: TableId, members: &MemberTable) {
         self.header.failure_version = 0;
         let reset_row = |row: &MemberRow| {
             let is_awaited = match row.info.state {
@@ -40,11 +48,11 @@ impl Registry {
                 ..*row
             }
         };
-        self.members = MemberTable::from_rows(TableId(lineage_id.0), members.iter_rows().map(reset_row));
+        self.members = MemberTable::from_rows(table_id, members.iter_rows().map(reset_row));
     }
 
     pub(super) fn is_sweeping(&self) -> bool {
-        self.members.awaits_servers(SweepStage::Results)
+        self.members.awaits_servers(SweepStage::Results) || self.has_lost_commits()
     }
 
     /// Fails while a room of `stage` may exist that no server has reported. Even one silent server may have its last copy,
@@ -52,6 +60,8 @@ impl Registry {
     pub(super) fn check_sweep(&self, stage: SweepStage) -> Result<(), RequestError> {
         match self.members.awaits_servers(stage) {
             true => Err(RequestError::Sweeping { awaited_servers: self.members.list_awaited_servers(stage) }),
+            // The sweep is about to start.
+            false if self.has_lost_commits() => Err(RequestError::Timeout),
             false => Ok(()),
         }
     }
@@ -138,6 +148,7 @@ impl Registry {
         let was_sweeping = self.is_sweeping();
         self.members.update_row(server_id, |row| row.sweep_state = SweepState::Done);
         if was_sweeping && !self.is_sweeping() {
+            self.finish_audit();
             // Every foreign id that is not registered is closed from now on.
             let (open_range, mut closed_numbers) = (self.header.ids.get_open_range(), PagedMap::default());
             let open_numbers = self.closed_numbers.iter_from(open_range.start).take_while(|row| row.0 < open_range.end);

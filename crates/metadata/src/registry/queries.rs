@@ -32,9 +32,14 @@ impl Registry {
             status => status,
         };
         let (namespace, request) = request.split_namespace();
+        if self.is_auditing() && matches!(request, Request::ListRooms { .. } | Request::ReadFeed { .. }) {
+            self.check_sweep(SweepStage::Results)?;
+        }
         Ok(match *request {
             Request::GetRoom { room_id } => {
-                if self.get_room_status(room_id) == RoomStatus::Unregistered && is_foreign(room_id) {
+                if self.get_room_status(room_id) == RoomStatus::Unregistered
+                    && self.header.ids.classify_id(room_id) != IdClass::Open
+                {
                     self.check_sweep(SweepStage::Results)?;
                 }
                 Response::Room(match get_status(room_id) {
@@ -102,7 +107,9 @@ impl Registry {
             }
             None => 0,
         };
-        let first_sequence = first_sequence.min(self.feed.header.next_sequence);
+        let audit_sequences = &self.header.audit_sequences;
+        let end_sequence = cursor.and_then(|cursor| audit_sequences.get(cursor.audit_count as usize).copied());
+        let first_sequence = first_sequence.min(end_sequence.unwrap_or(self.feed.header.next_sequence));
         let (mut ended_rooms, mut lost_rooms, mut retained_count) = (Vec::new(), Vec::new(), 0);
         let mut rows = self.feed.rows.iter_from(first_sequence);
         let page_rows = rows.by_ref().take(namespace.map_or(limit, |_| MAX_PAGE_ROOM_COUNT));
@@ -124,7 +131,7 @@ impl Registry {
             has_missed_rows,
             ended_rooms,
             lost_rooms,
-            cursor: FeedCursor { lineage_id, next_sequence },
+            cursor: FeedCursor { lineage_id, audit_count: audit_sequences.len() as u32, next_sequence },
             has_more: next_row_sequence.is_some(),
             is_complete: self.check_sweep(SweepStage::Results).is_ok(),
         }

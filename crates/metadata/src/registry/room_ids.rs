@@ -34,6 +34,8 @@ pub(super) enum IdClass {
     Final,
     /// In a block whose ids can be registered.
     Open,
+    /// In a block that was open when an audit began. It cannot be registered, but a lost commit may have done that.
+    Audited,
     /// From an earlier release, from a log that was lost, or invented.
     Foreign,
 }
@@ -46,6 +48,7 @@ pub(super) struct RoomIds {
     block_deadlines_s: VecDeque<u32>,
     /// The numbers below the watermarks of earlier epochs.
     earlier_ranges: Vec<Range<u64>>,
+    audited_ranges: Vec<Range<u64>>,
 }
 
 impl RoomIds {
@@ -54,6 +57,21 @@ impl RoomIds {
         self.earlier_ranges.extend(Some(self.first_number..self.watermark).filter(|range| !range.is_empty()));
         self.block_deadlines_s.clear();
         (self.first_number, self.watermark) = (first_number, first_number);
+    }
+
+    /// The ids of the open blocks become audited.
+    pub fn start_audited_range(&mut self, first_number: u64) {
+        self.audited_ranges.push(self.get_open_range());
+        self.start_range(first_number);
+    }
+
+    pub fn close_audited_ranges(&mut self) {
+        self.earlier_ranges.append(&mut self.audited_ranges);
+    }
+
+    /// The audited ids become foreign.
+    pub fn forget_audited_ranges(&mut self) {
+        self.audited_ranges.clear();
     }
 
     pub fn get_open_range(&self) -> Range<u64> {
@@ -78,6 +96,8 @@ impl RoomIds {
             IdClass::Final
         } else if self.get_open_range().contains(&number) {
             IdClass::Open
+        } else if self.audited_ranges.iter().any(|range| range.contains(&number)) {
+            IdClass::Audited
         } else {
             IdClass::Foreign
         }

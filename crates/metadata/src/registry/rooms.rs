@@ -37,7 +37,7 @@ impl Registry {
     fn can_be_registered(&self, room_id: RoomId) -> bool {
         match self.header.ids.classify_id(room_id) {
             IdClass::Final => false,
-            IdClass::Open => true,
+            IdClass::Open | IdClass::Audited => true,
             IdClass::Foreign => self.is_sweeping(),
         }
     }

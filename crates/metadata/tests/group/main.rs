@@ -1,5 +1,6 @@
 //! Whole groups on virtual time.
 
+mod audits;
 mod availability;
 mod backend;
 mod checker;

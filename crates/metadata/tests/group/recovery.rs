@@ -197,20 +197,6 @@ fn two_empty_disks_of_three_start_a_sweep_by_themselves() {
 }
 
 #[test]
-#[should_panic(expected = "the registry denies a room")]
-fn known_issue_an_old_and_an_empty_disk_of_three_rebooted_voters() {
-    let mut harness = Harness::start_cluster(3, 1);
-    let backup = harness.servers[0].disk.without_marker();
-    harness.cut_power([2]);
-    let room_ids = harness.create_rooms(0, 5);
-    harness.restart_with_disk(0, backup);
-    harness.restart_with_disk(1, Disk::default());
-    harness.start_servers([2]);
-    harness.wait_until_ready(10 * SECOND);
-    assert_eq!(harness.get_room(0, room_ids[0]), Ok(RoomStatus::Live), "the registry denies a room");
-}
-
-#[test]
 fn the_empty_disks_of_all_voters_start_a_sweep_by_themselves() {
     let mut harness = Harness::start_cluster(4, 1);
     let (room_ids, voters) = (create_rooms_without(&mut harness, 3), harness.list_voters());

@@ -14,6 +14,7 @@ const THREE: Budget = Budget {
     fault_count: 1,
     faulty_servers: 0xff,
     damaged_count: 1,
+    old_disk_servers: 0xff,
     dead_servers: 0,
     initiators: 0xff,
     campaign_count: 1,
@@ -21,6 +22,7 @@ const THREE: Budget = Budget {
     change_count: 0,
     allows_shrinking: false,
     allows_sweep: false,
+    sweeps_after_audit: false,
     has_former_voters: false,
     learns_every_view: false,
 };
@@ -32,6 +34,9 @@ const WIPED_LEADER: Budget = Budget { faulty_servers: 0b0001, initiators: 0b0100
 const SHRINKING: Budget = Budget { change_count: 1, campaign_count: 0, allows_shrinking: true, ..THREE };
 const TWO_DAMAGED: Budget =
     Budget { faults: &[EmptyDisk], fault_count: 2, damaged_count: 2, allows_sweep: true, ..THREE };
+/// Only the leader's disk can be old.
+const OLD_AND_EMPTY: Budget =
+    Budget { faults: &[OldDisk, EmptyDisk], campaign_count: 0, old_disk_servers: 0b001, ..TWO_DAMAGED };
 const FORMER_VOTERS: Budget = Budget {
     server_count: 6,
     zones: "abcabc",
@@ -82,12 +87,14 @@ define_cases! {
     old_disks_of_a_zone_are_safe: Safe, ZONE_OF_FIVE;
     old_disks_of_a_majority_zone_lose_commits_only_with_a_sweep: Safe, ZONE_MAJORITY;
     two_exposed_disks_lose_commits_only_with_a_sweep: Safe, TWO_DAMAGED;
+    an_old_and_an_empty_disk_lose_commits_only_with_an_audit: Safe, Budget { sweeps_after_audit: true, ..OLD_AND_EMPTY };
     two_forgotten_voters_lose_commits_only_with_a_sweep:
         Safe, Budget { server_count: 4, faults: &[ForgetDead], ..TWO_DAMAGED };
 
     reboot_beside_a_dead_voter_blocks: Blocked, Budget { faults: &[Reboot], dead_servers: 0b100, ..THREE };
     reboot_beside_a_removed_voter_recovers: Safe, Budget { faults: &[Reboot], dead_servers: 0b100, campaign_count: 1, ..SHRINKING };
     two_old_disks_of_three_fork: Forked, Budget { faults: &[OldDisk], campaign_count: 0, ..TWO_DAMAGED };
+    an_old_and_an_empty_disk_fork_without_an_audit: Forked, OLD_AND_EMPTY;
     two_forgotten_voters_that_run_fork: Forked, Budget { server_count: 4, faults: &[ForgetRunning], ..TWO_DAMAGED };
 
     finds_trusted_disk: Forked, plant_bug(Bug::TrustedDisk, THREE);

@@ -5,7 +5,7 @@
 //!
 //! Safety: commits agree, an epoch starts with every earlier commit unless it sweeps, and no earlier epoch commits more.
 
-use framelog_metadata::{Decision, VoterAnswer, decide_recovery};
+use framelog_metadata::{Decision, VoterAnswer, decide_recovery, needs_audit};
 use framelog_protocol::Zone;
 use stateright::{Model, Property};
 
@@ -210,6 +210,8 @@ pub struct Budget {
     pub faulty_servers: ServerSet,
     /// How many servers may ever have a damaged or forgotten disk.
     pub damaged_count: u32,
+    /// The servers that may get an old disk without a marker.
+    pub old_disk_servers: ServerSet,
     /// The servers that take part in nothing.
     pub dead_servers: ServerSet,
     /// The servers that may campaign or coordinate.
@@ -220,6 +222,8 @@ pub struct Budget {
     pub allows_shrinking: bool,
     /// Without it, a recovery that needs a sweep is a violation.
     pub allows_sweep: bool,
+    /// An audit counts as a sweep, which it becomes if it finds a loss. Otherwise it must have every commit.
+    pub sweeps_after_audit: bool,
     /// Servers 3 to 5 have replaced the founders. Server 0 has missed that and knows no other member, and 1 and 2 are empty.
     pub has_former_voters: bool,
     /// A listed server with a log takes a view's commit and promise. That multiplies the states.
@@ -389,6 +393,8 @@ impl Budget {
         let has_view_entry = (disk.get_epoch(), disk.log.len() as u8) > (view.epoch, view.index);
         let halves = Vec::from_iter(halves.iter().map(classify_half));
         let decision = decide_recovery(&halves, has_view_entry, !self.has_bug(Bug::ZonesIgnored));
+        let is_audit = self.sweeps_after_audit && decision == Decision::KeepLog && needs_audit(&halves);
+        let decision = if is_audit { Decision::Sweep } else { decision };
         let (is_complete, has_all_answers) = (decision == Decision::KeepLog, decision == Decision::Sweep);
 
         let substitute_runs = |half| {
@@ -423,6 +429,7 @@ impl Budget {
 
     fn inject_fault(&self, state: &mut State, index: usize, fault: Fault) -> Option<()> {
         let bit = 1 << index;
+        require_condition(fault != Fault::OldDisk || self.old_disk_servers & bit != 0)?;
         if !matches!(fault, Fault::Kill | Fault::Reboot | Fault::SwitchDisk) {
             state.damaged_servers |= bit;
             require_condition(state.damaged_servers.count_ones() <= self.damaged_count)?;

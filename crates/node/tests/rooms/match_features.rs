@@ -33,6 +33,7 @@ fn kick_seat(world: &mut World, seat: usize, generation: Option<u8>) {
     assert!(matches!(response, ApiResponse::Room(_)), "{response:?}");
 }
 
+#[allow(clippy::result_large_err)]
 fn request_token(world: &mut World, seat: usize, is_backfill: bool) -> Result<String, ApiResponse> {
     match world.call_api(ApiRequest::CreateSeatToken {
         room_id: world.get_room().room_id,
