@@ -11,6 +11,9 @@ Rejected: to let `CloseRoomId` do this. A leader sends that for any room without
 
 **The cost** is one more entry of the registry for each extra room, which runs until the registry has a leader.
 
-**What remains.** The leader keeps the pending discard in memory. If it crashes before the end commits, and the registry is rebuilt too, the sweep adopts the room as one of a failed request, which may take effect.
+**A crash of the leader.** It first kept the pending discard only in memory. After its restart a rebuilt registry adopted the room and answered the key with it, although the end could still commit.
+Any replica whose log has that uncommitted end now reports the room as withdrawn. `a_rebuild_adopts_no_room_whose_leader_has_restarted_before_its_discard_was_committed` failed before that.
+
+**What remains.** If no log has the end, the disks equal those of a registered room. The sweep keeps it as the room of a failed request, which may take effect.
 
 **Test:** `a_repeated_request_gets_no_room_that_a_failed_creation_discards_around_a_rebuild`, which puts the rebuild at ten times around the creation's failure.

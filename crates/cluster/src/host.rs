@@ -72,6 +72,9 @@ pub trait Host: PlacementHost {
     /// Returns whether the local replica has no leader, and no end in its log, committed or not.
     fn lacks_leader_and_end(&self, room_id: RoomId) -> bool;
 
+    /// Returns whether the local replica's log has an uncommitted end with [`EndReason::Discarded`].
+    fn has_uncommitted_discard(&self, room_id: RoomId) -> bool;
+
     /// Returns the local replicas for which [`Self::get_room`] is `None`. It may scan all rooms.
     fn list_uncommitted_rooms(&self) -> Vec<RoomId>;
 

@@ -90,6 +90,14 @@ impl framelog_cluster::Host for ClusterHost<'_> {
         self.rooms.find_room(room_id).is_some_and(Room::lacks_leader_and_end)
     }
 
+    fn has_uncommitted_discard(&self, room_id: RoomId) -> bool {
+        let Some(replica) = self.rooms.find_room(room_id).map(Room::get_replica) else { return false };
+        let mut payloads = replica.get_log().get_payloads(replica.get_commit_length(), replica.get_log().get_length());
+        payloads.any(
+            |payload| matches!(Entry::decode(payload), Ok(Entry::Ended(end)) if end.reason == EndReason::Discarded),
+        )
+    }
+
     fn list_uncommitted_rooms(&self) -> Vec<RoomId> {
         self.rooms.list_uncommitted_rooms()
     }

@@ -213,7 +213,7 @@ impl State {
             let retention = result.and_then(|room| room.retention);
             let retention = retention.unwrap_or(Retention { age_s: 0, retention_s: self.config.get_retention_s() });
             Request::DiscardRoom { room_id, retention }
-        } else if self.new_rooms.is_discarding(room_id) {
+        } else if self.new_rooms.is_discarding(room_id) || context.host.has_uncommitted_discard(room_id) {
             Request::WithdrawRoom { room_id }
         } else {
             let Some(mut room) = result.or_else(|| self.describe_replica(context.host, room_id)) else { return };

@@ -207,6 +207,12 @@ impl Host for TestHost<'_> {
         self.get_room(room_id).is_some_and(|room| room.leader.is_none() && !room.history.has_ended())
     }
 
+    fn has_uncommitted_discard(&self, room_id: RoomId) -> bool {
+        let room = self.world.rooms.get(&room_id).filter(|room| room.is_held_by(&self.local));
+        room.is_some_and(|room| room.members[0].id.node_id == self.local.id.node_id && !room.history.has_ended())
+            && self.world.end_reasons.get(&room_id) == Some(&EndReason::Discarded)
+    }
+
     fn list_uncommitted_rooms(&self) -> Vec<RoomId> {
         let is_uncommitted = |room: &ModelRoom| room.is_held_by(&self.local) && !room.is_committed_at(&self.local);
         self.world.rooms.iter().filter(|(_, room)| is_uncommitted(room)).map(|(room_id, _)| *room_id).collect()

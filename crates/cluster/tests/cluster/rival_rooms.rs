@@ -120,6 +120,33 @@ fn a_repeated_request_gets_no_room_that_a_failed_creation_discards_around_a_rebu
 }
 
 #[test]
+fn a_rebuild_adopts_no_room_whose_leader_has_restarted_before_its_discard_was_committed() {
+    let mut network = Network::new(8).with_servers(3);
+    network.is_commit_suspended = true;
+    let request_id = network.send_request(1, build_create_request(Some("key")));
+    network.run_for_ms(100);
+    let (&extra_id, room) = network.world.rooms.iter().next().unwrap();
+    let leader_index = get_node_index(&room.members[0]);
+    assert!(unwrap_creation(network.wait_for_response(request_id)).is_err());
+    network.world.rooms.retain(|room_id, _| *room_id == extra_id);
+    network.world.uncommitted_rooms.retain(|room_id| *room_id == extra_id);
+    // Entry 0 commits, and the end does not.
+    network.is_commit_suspended = false;
+    network.run_for_ms(1);
+    network.is_commit_suspended = true;
+    network.run_for_ms(500);
+    assert!(network.world.uncommitted_rooms.contains(&extra_id), "the leader has not begun the discard");
+    network.restore_node(leader_index);
+    network.run_for_ms(2000);
+    crate::registry::discard_logs(&mut network);
+    network.run_for_ms(2000);
+    let request_id = network.send_request(2, build_create_request(Some("key")));
+    network.run_for_ms(100);
+    network.is_commit_suspended = false;
+    assert_ne!(unwrap_creation(network.wait_for_response(request_id)).unwrap().room_id, extra_id);
+}
+
+#[test]
 fn the_room_of_a_failed_creation_is_not_exported() {
     let mut network = Network::new(7);
     network.config.requires_export = true;
