@@ -93,7 +93,8 @@ pub(crate) enum Request {
     },
     GetLoad,
     DescribeNode {
-        drain_request: Option<bool>,
+        /// The boot that the request is for, and whether it is to drain. Any other boot ignores the whole message.
+        drain_request: Option<(BootId, bool)>,
     },
     /// To the room's leader.
     ControlRoom(RoomId, Control),

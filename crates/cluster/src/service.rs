@@ -42,7 +42,12 @@ impl State {
                 entries.map_or(Reply::UnknownRoom, |(visible_length, stream)| Reply::Entries { visible_length, stream })
             }
             Request::DescribeNode { drain_request } => {
-                self.server_link.drain_request = drain_request.or(self.server_link.drain_request);
+                match drain_request {
+                    // A retransmission would drain the run that an undrain has started.
+                    Some((boot_id, _)) if boot_id != self.local.id.boot_id => return None,
+                    Some((_, is_draining)) => self.server_link.drain_request = Some(is_draining),
+                    None => {}
+                }
                 let server_report = self.server_link.report.clone();
                 let planner = self.create_planner(context.host);
                 Reply::Node {

@@ -59,7 +59,8 @@ impl ServerQuery {
 impl Operation for ServerQuery {
     fn poll(&mut self, round: &mut Round, context: &mut Context, _view: &View) -> Option<Outcome> {
         for &target in self.targets.iter().take(round.get_paced_call_count(context)).skip(round.calls.len()) {
-            round.send_request(context, target, Request::DescribeNode { drain_request: self.drain_request });
+            let drain_request = self.drain_request.map(|is_draining| (target.id.boot_id, is_draining));
+            round.send_request(context, target, Request::DescribeNode { drain_request });
         }
         if round.calls.len() < self.targets.len() || !round.is_settled(context, REPLY_TIMEOUT_US) {
             return None;

@@ -1,5 +1,6 @@
 //! Founding, the member table and the group's links, through the changes that a fleet makes without an operator.
 
+use framelog_cluster::ApiRequest;
 use framelog_marker::HostMemory;
 use framelog_metadata::{Seeds, Status};
 
@@ -185,4 +186,19 @@ fn a_crash_and_a_restart_among_300_nodes_cost_under_25_messages_a_node() {
 #[ignore = "takes ten minutes of CPU time"]
 fn deep_a_crash_and_a_restart_among_1000_nodes_cost_under_25_messages_a_node() {
     check_restart_cost(1000);
+}
+
+#[test]
+fn a_drain_request_applies_only_to_the_run_that_it_was_sent_to() {
+    let mut network = Network::new(77).with_servers(4);
+    let server_id = network.nodes[3].member.id.node_id.server_id;
+    let take_drain_request = |network: &mut Network| network.call_node(3, |cluster, _, _| cluster.take_drain_request());
+    network.stop_node(3);
+    let request_id = network.send_request(0, ApiRequest::SetDrain { server_id, is_draining: true });
+    network.start_node(3);
+    network.wait_for_response(request_id);
+    assert_eq!(take_drain_request(&mut network), None);
+    network.wait_until_converged(5000);
+    network.call_api(0, ApiRequest::SetDrain { server_id, is_draining: true });
+    assert_eq!(take_drain_request(&mut network), Some(true));
 }

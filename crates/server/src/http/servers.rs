@@ -118,22 +118,42 @@ pub(super) async fn drain_server(
             ));
         }
     };
-    let deadline = Instant::now() + DRAIN_START_TIMEOUT;
-    while !dry_run && server.state == ServerState::Running {
-        if Instant::now() > deadline {
-            return Err(HttpError::from_unavailable(
-                "timeout",
-                format!("server {} has not begun to drain", server_id.0),
-                1,
-            ));
-        }
-        server = match state.lifecycle.describe_drained_server(server_id) {
-            Some(server) => server,
-            None => request_drain(&state, server_id, true).await?,
+    if !dry_run && server.state == ServerState::Running {
+        let state = &state;
+        let poll_server = |should_send_request| async move {
+            match state.lifecycle.describe_drained_server(server_id) {
+                Some(server) => Ok(server),
+                None if should_send_request => request_drain(state, server_id, true).await,
+                None => find_server(&request_servers(state, ApiRequest::ListServers).await?, server_id),
+            }
         };
-        sleep(DRAIN_POLL_INTERVAL).await;
+        server = wait_for_drain_start(server_id, poll_server).await?;
     }
     Ok(Json(DrainResponse { server, admissible_rooms_after }))
+}
+
+/// Calls `poll_server` until the server is no longer running. Its argument says whether to send the drain request.
+async fn wait_for_drain_start<F: Future<Output = Result<ServerResponse, HttpError>>>(
+    server_id: ServerId,
+    mut poll_server: impl FnMut(bool) -> F,
+) -> Result<ServerResponse, HttpError> {
+    let (deadline, mut should_send_request) = (Instant::now() + DRAIN_START_TIMEOUT, true);
+    let mut result = Ok(poll_server(should_send_request).await?);
+    loop {
+        sleep(DRAIN_POLL_INTERVAL).await;
+        match result {
+            Ok(server) if server.state != ServerState::Running => return Ok(server),
+            Ok(_) => {}
+            // The server has the request, and an idle one completes its drain and falls silent between two polls. A
+            // further request could reach the run that an undrain has started.
+            Err(_) => should_send_request = false,
+        }
+        if Instant::now() > deadline {
+            let message = format!("server {} has not begun to drain", server_id.0);
+            return Err(HttpError::from_unavailable("timeout", message, 1));
+        }
+        result = poll_server(should_send_request).await;
+    }
 }
 
 pub(super) async fn undrain_server(
@@ -157,5 +177,39 @@ pub(super) async fn undrain_server(
             &server,
             "has left the cluster; send this request to its own API, or start it",
         )),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::api::ServerReport;
+
+    /// Each poll gets the next of `states`, where `None` is a timeout. Returns the final state and each poll's argument.
+    async fn run_polls(states: &[Option<ServerState>]) -> (Option<ServerState>, Vec<bool>) {
+        let mut arguments = Vec::new();
+        let build_server = |state| {
+            let (zone, report) = (String::new(), ServerReport::default());
+            ServerResponse { server_id: 4, zone, state, led_rooms: 0, followed_rooms: 0, report }
+        };
+        let poll_server = |should_send_request| {
+            let state = states[arguments.len().min(states.len() - 1)];
+            arguments.push(should_send_request);
+            std::future::ready(state.map(build_server).ok_or_else(|| HttpError::from_unavailable("timeout", "", 1)))
+        };
+        (wait_for_drain_start(ServerId(4), poll_server).await.ok().map(|server| server.state), arguments)
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_drain_succeeds_if_the_server_completes_it_between_two_polls() {
+        let (running, drained) = (Some(ServerState::Running), Some(ServerState::Drained));
+        assert_eq!(run_polls(&[running, None, drained]).await, (drained, vec![true, true, false]));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_drain_fails_if_the_server_never_answers_or_keeps_running() {
+        assert_eq!(run_polls(&[None]).await, (None, vec![true]));
+        assert_eq!(run_polls(&[Some(ServerState::Running)]).await.0, None);
+        assert_eq!(run_polls(&[Some(ServerState::Running), None]).await.0, None);
     }
 }
