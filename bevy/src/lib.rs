@@ -6,21 +6,38 @@
 
 mod entities;
 mod inputs;
+mod reflect_strategy;
+mod rollback_app;
 mod session;
 
+use ::bevy_ggrs::{
+    AdvanceWorld, AdvanceWorldSystems, ChecksumPlugin, ConfirmedFrameCount, EntityChecksumPlugin, GgrsSchedule,
+    GgrsTime, GgrsTimePlugin, ReadInputs, Rollback, RollbackDespawned, RollbackFrameCount, RollbackFrameRate,
+    RollbackOrdered,
+};
 use bevy::ecs::entity_disabling::Disabled;
 use bevy::ecs::query::Allow;
 use bevy::ecs::schedule::{LogLevel, ScheduleBuildSettings, ScheduleLabel};
 use bevy::input::InputSystems;
 use bevy::prelude::*;
-use bevy_ggrs::{
-    AdvanceWorld, AdvanceWorldSystems, ChecksumPlugin, ConfirmedFrameCount, EntityChecksumPlugin, GgrsSchedule,
-    GgrsTime, GgrsTimePlugin, ReadInputs, Rollback, RollbackDespawned, RollbackFrameCount, RollbackFrameRate,
-    RollbackOrdered,
-};
+pub use framelog_client;
 pub use inputs::RollbackInputs;
 pub use session::{ConnectError, FramelogSession, MAX_PREDICTION_WINDOW_FRAMES, UnsupportedOption};
-pub use {bevy_ggrs, framelog_client};
+
+/// The crate `bevy_ggrs`, with a `RollbackApp` and a `ReflectStrategy` that restore the length of a reflected list.
+pub mod bevy_ggrs {
+    pub use ::bevy_ggrs::*;
+
+    pub use crate::reflect_strategy::ReflectStrategy;
+    pub use crate::rollback_app::RollbackApp;
+
+    /// The most commonly used items.
+    pub mod prelude {
+        pub use ::bevy_ggrs::prelude::*;
+
+        pub use super::RollbackApp;
+    }
+}
 
 /// Runs the [`FramelogSession`] resource, if there is one, in `PreUpdate`.
 pub struct FramelogPlugin;

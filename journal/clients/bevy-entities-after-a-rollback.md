@@ -46,5 +46,5 @@ intervals. It compares each frame with a world that never loads. `.ci/bevy` runs
 
 ## Still open
 
-`rollback_*_with_reflect` restores a value with `apply`, which never shortens a list: `known_issue_reflected_list_keeps_mispredicted_elements`. The plugin cannot
+`rollback_*_with_reflect` restores a value with `apply`, which never shortens a list ([since fixed](bevy-reflected-lists.md)). The plugin cannot
 tell which types use it. An immutable component cannot be mapped either, because a relationship's hook removes a dead target at its insertion. The manual names the alternative to each.

@@ -1,14 +1,14 @@
 //! Compares a world under rollback with one that simulates only the confirmed inputs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use bevy::ecs::entity::MapEntities;
-use bevy_ggrs::prelude::*;
 use bevy_ggrs::{AdvanceWorld, Checksum, RollbackFrameRate};
 use fastrand::Rng;
 
 use super::*;
 use crate::FramelogPlugin;
+use crate::bevy_ggrs::prelude::*;
 
 const FRAME_COUNT: u32 = 120;
 const WINDOW_FRAMES: u32 = 8;
@@ -267,14 +267,86 @@ fn local_resource_follows_an_entity_through_repeated_respawns() {
     }
 }
 
+#[derive(Clone, Debug, PartialEq, Reflect)]
+enum Order {
+    Path { steps: Vec<u32> },
+    Targets(Vec<u32>),
+}
+
+/// Has a list in each kind of reflected container.
+#[derive(Component, Resource, Clone, Debug, PartialEq, Reflect)]
+struct Lists {
+    nested: Vec<Vec<u32>>,
+    queue: VecDeque<u32>,
+    array: [Vec<u32>; 2],
+    map: BTreeMap<u32, Vec<u32>>,
+    tuple: (u32, Option<Vec<u32>>),
+    orders: Vec<Order>,
+}
+
+#[derive(Component, Clone, Debug, Default, PartialEq, Reflect)]
+#[component(immutable)]
+struct ImmutableLists(Lists);
+
+fn generate_lists(rng: &mut Rng) -> Lists {
+    let [length, key] = [rng.usize(..4), rng.usize(..2)];
+    let mut generate_list = || Vec::from_iter((0..rng.u32(..4)).map(|_| rng.u32(..)));
+    let create_order = |steps: Vec<u32>| if key == 0 { Order::Path { steps } } else { Order::Targets(steps) };
+    Lists {
+        nested: (0..length).map(|_| generate_list()).collect(),
+        queue: generate_list().into(),
+        array: [generate_list(), generate_list()],
+        map: [(key as u32, generate_list())].into(),
+        tuple: (0, Some(generate_list()).filter(|_| length > 0)),
+        orders: (0..length).map(|_| create_order(generate_list())).collect(),
+    }
+}
+
+/// A respawned entity's component starts from this value.
+impl Default for Lists {
+    fn default() -> Self {
+        generate_lists(&mut Rng::with_seed(1))
+    }
+}
+
+#[test]
+fn load_restores_the_length_of_every_reflected_list() {
+    let mut app = create_app();
+    app.rollback_resource_with_reflect::<Lists>()
+        .rollback_component_with_reflect::<Lists>()
+        .rollback_immutable_component_with_reflect::<ImmutableLists>();
+    let (world, mut rng) = (app.world_mut(), Rng::with_seed(0));
+    world.spawn(Serial(0));
+    let set_lists = |world: &mut World, lists: &Lists| {
+        world.insert_resource(lists.clone());
+        let entity = list_entities(world)[0].1;
+        world.entity_mut(entity).insert((lists.clone(), ImmutableLists(lists.clone()))).id()
+    };
+    for frame in 0..50 {
+        let expected = generate_lists(&mut rng);
+        set_lists(world, &expected);
+        save_world(world, frame);
+        let entity = set_lists(world, &generate_lists(&mut rng));
+        if rng.bool() {
+            world.despawn(entity);
+        }
+        load_world(world, frame);
+        let entity = list_entities(world)[0].1;
+        let entity = world.entity(entity);
+        let loaded = [world.resource(), entity.get().unwrap(), &entity.get::<ImmutableLists>().unwrap().0];
+        assert_eq!(loaded, [&expected; 3], "frame {frame}");
+    }
+}
+
 #[test]
 #[should_panic(expected = "a load keeps the mispredicted elements")]
-fn known_issue_reflected_list_keeps_mispredicted_elements() {
+fn known_issue_list_that_is_registered_through_a_direct_dependency_keeps_mispredicted_elements() {
     #[derive(Resource, Reflect, Default)]
     struct Scores(Vec<u32>);
 
     let mut app = create_app();
-    let world = app.rollback_resource_with_reflect::<Scores>().init_resource::<Scores>().world_mut();
+    ::bevy_ggrs::RollbackApp::rollback_resource_with_reflect::<Scores>(&mut app);
+    let world = app.init_resource::<Scores>().world_mut();
     save_world(world, 0);
     world.resource_mut::<Scores>().0.push(1);
     load_world(world, 0);
