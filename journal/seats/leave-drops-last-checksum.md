@@ -10,5 +10,12 @@
 
 **Tests.** `a_leave_after_the_last_frame_repeats_its_checksum`. `seat_that_drops_or_leaves_after_the_last_frame_is_silent_but_not_one_that_left_earlier` asserted the bug; its leaving seat now withholds that checksum.
 
-**Still open.** A player who leaves within a round trip before the last frame never simulates it, and the leader ignores that leave: `known_issue_seat_whose_leave_crosses_the_last_frame_is_silent`.
-The leader cannot tell it from a player who has seen the last frame and evades the comparison. Handing further frames to a game that has left could cause false desyncs.
+## A leave that crosses the last frame
+
+A player who left within a round trip before the last frame never simulated it, and the leader ignored that leave, so that nobody could evade the last comparison. The seat stayed `claimed`, and was listed as silent.
+
+**Fix.** The leader logs a leave after the stop if its message shows that the game had not reached the end: its batch is not final, or it has none and does not acknowledge the stop. Its checksums are still compared, and its outcome still counts.
+A modified client can claim that falsely. It gains no more than by leaving a round trip earlier, which it always could. Handing further frames to a game that has left was rejected, because that could cause false desyncs.
+
+**Tests.** `seat_whose_leave_crosses_the_last_frame_is_not_silent` was the expected failure. The leaving seat of `seat_that_drops_or_leaves_after_the_last_frame_is_silent_but_not_one_that_left_earlier` had left when a nearer player had
+the last frame, which is this case. It now has that frame itself, and then asks to leave.

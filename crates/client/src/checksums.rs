@@ -4,12 +4,15 @@ use std::ops::Range;
 
 use framelog_protocol::{Checksum, ChecksumBatch};
 
-/// The leader compares the newest 256 frames, so at least as many checksums are kept.
+/// The leader compares the newest 256 frames, so at least as many checksums are kept. It waits for those of an outage, so
+/// older ones are kept until they are acknowledged.
 const MAX_RETAINED_COUNT: usize = 256 + DROPPED_COUNT;
 const DROPPED_COUNT: usize = 32;
 /// The interval between passes over the unacknowledged checksums.
 const SEND_INTERVAL_US: u64 = 250_000;
 const MAX_SENT_BATCH_COUNT: usize = 32;
+/// The interval between the batches of those older checksums, so that they leave the uplink to the inputs.
+const BACKLOG_INTERVAL_US: u64 = 50_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct ChecksumQueue {
@@ -29,6 +32,7 @@ pub(crate) struct ChecksumQueue {
     next_pass_frame: Option<u32>,
     next_send_us: u64,
     next_flush_us: u64,
+    next_backlog_us: u64,
 }
 
 impl ChecksumQueue {
@@ -43,15 +47,24 @@ impl ChecksumQueue {
         if self.frames.last().is_some_and(|newest_frame| frame <= *newest_frame) {
             return;
         }
-        if self.frames.len() == MAX_RETAINED_COUNT {
-            self.frames.drain(..DROPPED_COUNT);
-            self.checksums.drain(..DROPPED_COUNT);
-            self.high_halves.drain(..DROPPED_COUNT);
+        if self.frames.len() >= MAX_RETAINED_COUNT {
+            self.drop_old_checksums(frame);
         }
         self.frames.push(frame);
         let Checksum { folded, high_half } = checksum.into();
         self.checksums.push(folded);
         self.high_halves.extend(high_half);
+    }
+
+    fn drop_old_checksums(&mut self, newest_frame: u32) {
+        let end_frame = self.acknowledged_frame_count.max(newest_frame.saturating_sub(ChecksumBatch::MAX_AGE_FRAMES));
+        let surplus_count = self.frames.len() + DROPPED_COUNT - MAX_RETAINED_COUNT;
+        let count = self.frames[..surplus_count].partition_point(|frame| *frame < end_frame);
+        if count >= DROPPED_COUNT {
+            self.frames.drain(..count);
+            self.checksums.drain(..count);
+            self.high_halves.drain(..count);
+        }
     }
 
     pub fn has_checksum(&self, frame: u32) -> bool {
@@ -86,6 +99,17 @@ impl ChecksumQueue {
     /// Returns unacknowledged checksums of at most `max_bytes`, if a batch is due. A pass over a backlog continues at
     /// each call, because one batch in each round trip can be slower than the game.
     pub fn poll_batch(&mut self, now_us: u64, max_bytes: usize) -> Option<ChecksumBatch<'_>> {
+        let newest_old_frame = self.frames.iter().nth_back(MAX_RETAINED_COUNT);
+        if self.next_pass_frame.zip(newest_old_frame).is_some_and(|(frame, newest_frame)| frame <= *newest_frame) {
+            if now_us < self.next_backlog_us {
+                return None;
+            }
+            self.next_backlog_us = now_us + BACKLOG_INTERVAL_US;
+        }
+        self.take_batch(now_us, max_bytes)
+    }
+
+    fn take_batch(&mut self, now_us: u64, max_bytes: usize) -> Option<ChecksumBatch<'_>> {
         let start_frame = match self.next_pass_frame.take() {
             Some(frame) => frame,
             None if now_us < self.next_send_us => return None,
@@ -116,7 +140,7 @@ impl ChecksumQueue {
     /// Returns the next batch of the current pass if it starts before [`Self::get_newest_batch`].
     pub fn poll_older_batch(&mut self, now_us: u64) -> Option<ChecksumBatch<'_>> {
         self.next_pass_frame.filter(|frame| *frame < self.get_newest_batch().first_frame)?;
-        self.poll_batch(now_us, usize::MAX)
+        self.take_batch(now_us, usize::MAX)
     }
 
     /// Returns the largest batch that ends with the newest checksum, whatever is acknowledged.

@@ -6,7 +6,7 @@ use framelog_protocol::{DecodeError, Reader, RoomId, SeatSet, Writer, extend_cha
 
 const MAGIC: &[u8; 8] = b"FLDESYNC";
 const DUMP_VERSION: u8 = 1;
-/// The leader compares only its newest 256 frames, and a client has the log's desync before it confirms later frames.
+/// Without an outage, the leader compares only its newest 256 frames. A client has the log's desync before it confirms later frames.
 const RETAINED_FRAME_COUNT: u32 = 320;
 /// The oldest states are dropped beyond this size. It also limits one state.
 pub const MAX_RETAINED_STATE_BYTES: usize = 32 << 20;
@@ -74,7 +74,8 @@ pub(crate) struct RetainedStates {
 
 impl RetainedStates {
     /// Keeps a copy of `state`, unless its `frame` is not the newest. It reuses the buffer of a dropped state.
-    pub fn insert_state(&mut self, frame: u32, state: &[u8]) {
+    /// A player's outage can delay a comparison by `max_delay_frames`.
+    pub fn insert_state(&mut self, frame: u32, state: &[u8], max_delay_frames: u32) {
         if self.states.back().is_some_and(|newest| newest.frame >= frame) {
             return;
         }
@@ -82,7 +83,7 @@ impl RetainedStates {
         self.byte_count += state.len();
         // The state before the oldest frame that can differ is kept too.
         while (self.byte_count > MAX_RETAINED_STATE_BYTES
-            || self.states.get(1).is_some_and(|second| frame - second.frame > RETAINED_FRAME_COUNT))
+            || self.states.get(1).is_some_and(|second| frame - second.frame > RETAINED_FRAME_COUNT + max_delay_frames))
             && let Some(oldest) = self.states.pop_front()
         {
             self.byte_count -= oldest.bytes.len();
@@ -106,9 +107,9 @@ mod tests {
 
     #[test]
     fn retention_is_limited_in_frames_and_in_bytes() {
-        for (state_bytes, expected_count) in [(100, 322), (1 << 20, 32)] {
+        for (state_bytes, expected_count) in [(100, 332), (1 << 20, 32)] {
             let (mut retained, state) = (RetainedStates::default(), vec![7; state_bytes]);
-            (0..400).chain([399, 5]).for_each(|frame| retained.insert_state(frame, &state));
+            (0..400).chain([399, 5]).for_each(|frame| retained.insert_state(frame, &state, 10));
             assert!(retained.states.iter().map(|state| state.frame).eq(400 - expected_count..400));
         }
     }

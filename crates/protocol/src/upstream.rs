@@ -106,6 +106,8 @@ pub struct ChecksumBatch<'a> {
 impl ChecksumBatch<'_> {
     /// The number of frames, from `first_frame`, that one batch can cover.
     pub const MAX_FRAME_COUNT: u32 = u64::BITS;
+    /// No older checksum is compared, even after an outage of its game.
+    pub const MAX_AGE_FRAMES: u32 = 8192;
     /// An upper limit on the encoded size of the flag and the length of `high_halves`.
     pub const HIGH_HALVES_HEADER_BYTES: usize = 3;
 

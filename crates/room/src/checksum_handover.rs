@@ -11,7 +11,7 @@ use framelog_replication::Replica;
 use crate::Host;
 use crate::local_state::LocalRoomState;
 
-/// How many of the newest frames accept reports.
+/// How many of the newest frames accept reports without an outage. It is a power of two.
 pub(crate) const FRAME_CAPACITY: u32 = 256;
 /// The sides of all ties that a [`DifferenceSummary`] holds.
 pub(crate) const MAX_SIDE_COUNT: usize = 16;
@@ -169,9 +169,9 @@ impl ChecksumBlock {
     }
 }
 
-/// Discards the stored reports that a leader with `frame_count` frames would not compare.
-pub(crate) fn discard_old_reports(replica: &mut Replica, frame_count: u32) {
-    let min_frame = frame_count.saturating_sub(FRAME_CAPACITY + ChecksumBatch::MAX_FRAME_COUNT);
+/// Discards the stored reports that a leader would not compare, because they precede `oldest_open_frame`.
+pub(crate) fn discard_old_reports(replica: &mut Replica, oldest_open_frame: u32) {
+    let min_frame = oldest_open_frame.saturating_sub(ChecksumBatch::MAX_FRAME_COUNT);
     replica.retain_attachments(|attachment| {
         OpenReports::decode_attachment(attachment).is_some_and(|reports| reports.batch.first_frame >= min_frame)
     });
@@ -203,7 +203,7 @@ mod tests {
         }
         let reports = Vec::from_iter(iter_stored_reports(&replica, 4).flat_map(|reports| reports.batch.iter()));
         assert_eq!(reports, [(0, 100), (1, 101), (2, 102), (3, 103)].map(|(frame, half)| (frame, (half << 32).into())));
-        discard_old_reports(&mut replica, 2 * FRAME_CAPACITY);
+        discard_old_reports(&mut replica, FRAME_CAPACITY);
         assert_eq!(replica.iter_attachments().count(), 0);
     }
 

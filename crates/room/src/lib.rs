@@ -21,6 +21,7 @@
 mod ages;
 mod agreed_frames;
 mod checksum_handover;
+mod checksum_horizon;
 mod clock_drift;
 mod colocation;
 mod committed;

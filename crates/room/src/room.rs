@@ -15,6 +15,7 @@ use framelog_replication::{Replica, SentAppend};
 
 pub use self::frame_buffer::FrameBuffer;
 use crate::agreed_frames::AgreedFrames;
+use crate::checksum_horizon::ChecksumHorizon;
 use crate::colocation::HedgeSeries;
 use crate::committed::{CommittedLog, LogChanges};
 use crate::delivery::{Delivery, DeliveryView, SnapshotCache};
@@ -52,6 +53,7 @@ pub struct Room {
 struct ColdComponents {
     receipts: ReceiptVerifier,
     agreed_frames: AgreedFrames,
+    checksum_horizon: ChecksumHorizon,
     final_delivery: FinalDelivery,
     snapshots: SnapshotCache,
     hedges: HedgeSeries,

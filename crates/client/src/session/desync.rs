@@ -18,7 +18,9 @@ impl Session {
         }
         // No later state displaces that of a desync.
         if self.log.get_history().and_then(History::get_desync).is_none_or(|desync| frame <= desync.frame) {
-            self.retained_states.get_or_insert_default().insert_state(frame, state);
+            // The leader waits for an outage, and as long again for the catch-up.
+            let max_delay_frames = 2 * self.settings.count_frames(self.settings.get_reconnect_window_us());
+            self.retained_states.get_or_insert_default().insert_state(frame, state, max_delay_frames);
         }
         Ok(())
     }

@@ -57,7 +57,7 @@ fn desync_names_the_first_frame_and_the_minority() {
 
 #[test]
 fn desync_dump_has_the_first_differing_state_after_an_outage_and_much_later() {
-    for outage_ms in [0, 3000] {
+    for outage_ms in [0, 3000, 19_000] {
         let config = SessionConfig { prediction_window_frames: 8, ..Default::default() };
         let mut world = World::with_players(SETTINGS, config);
         world.players[1].desync_frame = Some(90);

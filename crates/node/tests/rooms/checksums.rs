@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use framelog_client::{DatagramQueue, Event, Feature, Request, RequestSource, SeatSet, SessionConfig};
 use framelog_cluster::ChecksumAgreement::{self, Agreed, Disagreed, Unreported};
-use framelog_cluster::{ApiRequest, ApiResponse, RoomInfo};
+use framelog_cluster::{ApiRequest, ApiResponse, RoomInfo, SeatStatus};
 use framelog_protocol::{History, Reader, Upstream};
 use framelog_testkit::{Execution, Player, SETTINGS, World};
 
@@ -92,7 +92,11 @@ fn seat_that_drops_or_leaves_after_the_last_frame_is_silent_but_not_one_that_lef
     run_until_frame_count(&mut world, FRAME_LIMIT - 2);
     world.players[2].set_link_up(false);
     world.players[3].has_checksum = |frame| frame < LAST_FRAME;
-    run_until_frame_count(&mut world, FRAME_LIMIT);
+    while world.players[3].get_confirmed_frame_count() < FRAME_LIMIT {
+        world.run_for_ms(1);
+    }
+    world.players[3].edit_upstream = Box::new(|message| (message.is_leaving, message.checksums) = (true, None));
+    world.run_for_ms(200);
     world.players[3].session.leave();
     assert_verdict(&mut world, (Unreported, &[], &[2, 3]));
 }
@@ -115,12 +119,16 @@ fn a_leave_after_the_last_frame_repeats_its_checksum() {
 }
 
 #[test]
-#[should_panic(expected = "left == right")]
-fn known_issue_seat_whose_leave_crosses_the_last_frame_is_silent() {
-    let mut world = create_match();
-    run_until_frame_count(&mut world, FRAME_LIMIT - 2);
-    world.players[3].session.leave();
-    assert_verdict(&mut world, (Agreed, &[], &[]));
+fn seat_whose_leave_crosses_the_last_frame_is_not_silent() {
+    for (frame_count, has_failover) in (FRAME_LIMIT - 8..=FRAME_LIMIT).flat_map(|count| [(count, false)]) {
+        let mut world = create_match();
+        run_until_frame_count(&mut world, frame_count);
+        world.players[3].session.leave();
+        world.is_running[world.get_leader()] = !has_failover;
+        world.run_for_ms(1000);
+        let room = assert_verdict(&mut world, (Agreed, &[], &[]));
+        assert_eq!(room.seats[3], SeatStatus::Left, "{frame_count} frames, has_failover = {has_failover}");
+    }
 }
 
 /// A difference that leaves the XOR of a checksum's halves unchanged.
@@ -247,11 +255,12 @@ fn players_who_reach_only_a_cut_off_follower_at_the_last_frame_are_not_silent() 
 }
 
 /// Plays a match in which the last seat differs for `difference_ms` while seat 0 is offline. Then `remove_player` removes that
-/// seat's player, and the leader dies.
+/// seat's player, and the leader dies. Seat 0 reports none of those frames.
 fn play_difference_and_failover(seat_count: usize, difference_ms: u64, remove_player: fn(&mut World, usize)) -> World {
     let mut world = create_long_match(seat_count);
     run_until_frame_count(&mut world, 100);
     world.players[0].set_link_up(false);
+    world.players[0].has_checksum = |frame| !(100..520).contains(&frame);
     world.players[seat_count - 1].desync_frame = Some(120);
     world.run_for_ms(20 * 1000 / 60 + difference_ms);
     remove_player(&mut world, seat_count - 1);
@@ -291,7 +300,9 @@ fn a_failover_keeps_the_seats_of_an_undecided_tie() {
 
 #[test]
 fn a_restart_of_all_servers_keeps_the_seats_of_an_undecided_tie() {
-    let mut world = play_leave_during_outage(3, &[2], &[0], 7000);
+    let mut world = create_long_match(3);
+    world.players[0].has_checksum = |frame| !(100..300).contains(&frame);
+    let mut world = finish_leave_during_outage(world, &[2], &[0], 7000);
     (0..3).for_each(|index| world.restart_node(index));
     world.run_for_ms(5000);
     assert_verdict(&mut world, (Disagreed, &[1, 2], &[]));
@@ -446,7 +457,15 @@ fn play_leave_during_outage(
     offline_seats: &[usize],
     outage_ms: u64,
 ) -> World {
-    let mut world = create_long_match(seat_count);
+    finish_leave_during_outage(create_long_match(seat_count), wrong_seats, offline_seats, outage_ms)
+}
+
+fn finish_leave_during_outage(
+    mut world: World,
+    wrong_seats: &[usize],
+    offline_seats: &[usize],
+    outage_ms: u64,
+) -> World {
     run_until_frame_count(&mut world, 100);
     offline_seats.iter().for_each(|seat| world.players[*seat].set_link_up(false));
     wrong_seats.iter().for_each(|seat| world.players[*seat].desync_frame = Some(105));
@@ -461,6 +480,11 @@ fn play_leave_during_outage(
 #[test]
 fn a_leave_names_no_seat_that_missing_reports_could_clear() {
     assert_verdict(&mut play_leave_during_outage(5, &[1, 2], &[3, 4], 950), (Disagreed, &[1, 2], &[]));
+}
+
+#[test]
+fn checksums_of_a_long_outage_clear_a_correct_seat() {
+    assert_verdict(&mut play_leave_during_outage(3, &[2], &[0], 15_000), (Disagreed, &[2], &[]));
 }
 
 #[test]
@@ -548,10 +572,27 @@ fn the_first_desync_event_has_the_first_frame_although_its_batch_was_lost() {
 }
 
 #[test]
-#[should_panic(expected = "left == right")]
-fn known_issue_desync_during_an_outage_of_over_256_frames_names_a_later_frame() {
-    let world = play_difference_in_outage(8000, Box::new(|_| {}));
-    assert_eq!(list_desync_frames(&world.players[0]).last(), Some(&150));
+fn desync_during_an_outage_of_over_256_frames_names_its_first_frame() {
+    let kill_leader = |world: &mut World| world.is_running[world.get_leader()] = false;
+    let faults: [fn(&mut World); 3] = [|_| {}, kill_leader, restart_nodes::<3>];
+    for (tick_hz, outage_ms, is_uplink_up) in [(60, 8000, false), (120, 19_000, false), (60, 12_000, true)] {
+        for (fault_index, inject_fault) in faults.into_iter().enumerate() {
+            let settings = SETTINGS.with_seat_count(3).with_tick_hz(tick_hz);
+            let mut world = World::with_players(settings, SessionConfig::default());
+            world.players[2].desync_frame = Some(410);
+            run_until_frame_count(&mut world, 400);
+            world.players[2].set_link_up(false);
+            world.players[2].uplink.is_blocked = [!is_uplink_up; 3];
+            world.run_for_ms(outage_ms - 2000);
+            inject_fault(&mut world);
+            world.run_for_ms(2000);
+            world.players[2].set_link_up(true);
+            world.run_for_ms(4000);
+            let case = format!("{tick_hz} Hz, {outage_ms} ms, fault {fault_index}");
+            world.players.iter().for_each(|player| assert_eq!(list_desync_frames(player), [410], "{case}"));
+            assert_verdict(&mut world, (Disagreed, &[2], &[]));
+        }
+    }
 }
 
 /// Each replica stores its own tally, so it must equal that of release `c8de75d`.

@@ -6,6 +6,7 @@ use framelog_replication::EntryRun;
 use super::Room;
 use crate::ages::{AGE_REPORT_INTERVAL_US, Milestone};
 use crate::checksum_handover::discard_old_reports;
+use crate::checksum_horizon::get_oldest_open_frame;
 use crate::colocation::find_remote_player_host;
 use crate::committed::LogChanges;
 use crate::progress::{assume_schedule, send_progress_report};
@@ -79,7 +80,18 @@ impl Room {
     /// Discards the stored checksums that no leader will compare. Call it once a second.
     pub fn discard_old_checksums(&mut self) {
         let frame_count = self.get_ended_us().map_or(self.committed.get_frame_count(), |_| u32::MAX);
-        discard_old_reports(&mut self.replica, frame_count);
+        let oldest_awaited_frame = self.update_checksum_horizon();
+        if let Role::Leader(leader) = &mut self.role {
+            leader.sequencer.set_oldest_awaited_frame(oldest_awaited_frame);
+        }
+        discard_old_reports(&mut self.replica, get_oldest_open_frame(frame_count, oldest_awaited_frame));
+    }
+
+    /// Returns the oldest frame whose checksum a game may still report after an outage.
+    fn update_checksum_horizon(&mut self) -> u32 {
+        let Some(history) = self.committed.get_history() else { return u32::MAX };
+        self.cold.checksum_horizon.update(history, &self.replica);
+        self.cold.checksum_horizon.get_oldest_awaited_frame(history)
     }
 
     /// Postpones the timeouts that lead to a final refusal by `stall_us`, in which this node could not hear players.
@@ -174,6 +186,7 @@ impl Room {
         let age_us = self.committed.ages.get_age_us(Milestone::Creation, now_us).unwrap_or(0);
         let mut sequencer = Sequencer::new(&mut self.split_role(now_us).1, tail, age_us);
         sequencer.inherit_agreed_frame_count(self.cold.agreed_frames.get_frame_count(&self.replica));
+        sequencer.set_oldest_awaited_frame(self.update_checksum_horizon());
         sequencer.inherit_checksums(&mut self.replica);
         sequencer.report_writer.set_takeover_reason(self.leadership.get_takeover_reason());
         sequencer.report_writer.inherit_commit_gap(self.committed.get_commit_gap_us());

@@ -9,6 +9,7 @@ use smallvec::SmallVec;
 
 use super::checksum_vote::{MissingReports, Partition, Vote};
 use crate::checksum_handover::FRAME_CAPACITY;
+use crate::checksum_horizon::get_oldest_open_frame;
 
 /// Bounds the memory for games that differ in another way at each frame.
 const MAX_TIE_COUNT: usize = 16;
@@ -24,7 +25,12 @@ pub(super) struct ChecksumComparer {
     groups: SmallVec<[SeatSet; 8]>,
     /// The oldest frame that accepts reports.
     next_frame: u32,
-    reporters: Box<[SeatSet; FRAME_CAPACITY as usize]>,
+    /// The frames from this one on stay open, although they are not among the newest.
+    oldest_awaited_frame: u32,
+    /// The differences of all earlier frames are decided or in `ties`, although an awaited report may still add one.
+    next_undecided_frame: u32,
+    /// A ring, with one element for each frame. Its length is a power of two.
+    reporters: Box<[SeatSet]>,
     /// One for each frame and token; a token's client reports one checksum for all its seats.
     checksums: Box<[Checksum]>,
     /// The seats that have sent their final batch.
@@ -41,12 +47,14 @@ pub(super) struct ChecksumComparer {
 }
 
 impl ChecksumComparer {
-    pub fn new(history: &History) -> Self {
+    pub fn new(history: &History, oldest_awaited_frame: u32) -> Self {
         let groups = &history.get_creation().seat_groups;
         Self {
             groups: SmallVec::from_slice(groups),
-            next_frame: history.get_frame_count().saturating_sub(FRAME_CAPACITY),
-            reporters: Box::new([SeatSet::EMPTY; _]),
+            next_frame: get_oldest_open_frame(history.get_frame_count(), oldest_awaited_frame),
+            oldest_awaited_frame,
+            next_undecided_frame: 0,
+            reporters: vec![SeatSet::EMPTY; FRAME_CAPACITY as usize].into(),
             checksums: vec![Checksum::default(); groups.len() * FRAME_CAPACITY as usize].into(),
             final_seats: SeatSet::EMPTY,
             differing_seats: history.get_desync().map_or(SeatSet::EMPTY, |desync| desync.minority),
@@ -57,10 +65,34 @@ impl ChecksumComparer {
         }
     }
 
+    pub fn set_oldest_awaited_frame(&mut self, frame: u32) {
+        self.oldest_awaited_frame = frame;
+    }
+
+    #[inline]
+    fn get_index(&self, frame: u32) -> usize {
+        frame as usize & (self.reporters.len() - 1)
+    }
+
+    /// Moves the reports into a ring of `capacity` frames, which all open frames fit into.
+    #[cold]
+    fn resize_ring(&mut self, capacity: usize) {
+        let group_count = self.groups.len();
+        let mut reporters = vec![SeatSet::EMPTY; capacity];
+        let mut checksums = vec![Checksum::default(); capacity * group_count];
+        for frame in (self.next_frame..).take(capacity.min(self.reporters.len())) {
+            let (old_index, new_index) = (self.get_index(frame), frame as usize % capacity);
+            reporters[new_index] = self.reporters[old_index];
+            checksums[new_index * group_count..][..group_count]
+                .copy_from_slice(&self.checksums[old_index * group_count..][..group_count]);
+        }
+        (self.reporters, self.checksums) = (reporters.into(), checksums.into());
+    }
+
     /// Starts to load the reports of the newest of `frame_count` frames.
     pub fn prefetch_reports(&self, frame_count: u32) {
         for frame in (frame_count.saturating_sub(PREFETCHED_FRAME_COUNT)..frame_count).step_by(4) {
-            let index = (frame % FRAME_CAPACITY) as usize;
+            let index = self.get_index(frame);
             prefetch(&self.reporters[index]);
             prefetch(&self.checksums[index * self.groups.len()]);
         }
@@ -70,10 +102,15 @@ impl ChecksumComparer {
     pub fn insert(&mut self, seats: SeatSet, batch: ChecksumBatch, history: &History) {
         let Some(group_index) = self.groups.iter().position(|group| *group == seats) else { return };
         self.final_seats.0 |= if batch.is_final { seats.0 } else { 0 };
-        self.discard_until(history.get_frame_count().saturating_sub(FRAME_CAPACITY), history);
+        self.discard_until(get_oldest_open_frame(history.get_frame_count(), self.oldest_awaited_frame), history);
+        self.decide_until(history.get_frame_count().saturating_sub(FRAME_CAPACITY), history);
         let open_frames = self.next_frame..history.get_frame_count();
+        let capacity = open_frames.len().next_power_of_two().max(FRAME_CAPACITY as usize);
+        if capacity != self.reporters.len() {
+            self.resize_ring(capacity);
+        }
         for (frame, checksum) in batch.iter().filter(|(frame, _)| open_frames.contains(frame)) {
-            let index = (frame % FRAME_CAPACITY) as usize;
+            let index = self.get_index(frame);
             let checksums = &mut self.checksums[index * self.groups.len()..];
             // A seat's first report of a frame stands, so that it cannot withdraw one that has differed. One that an
             // earlier leader has forwarded may lack its high half.
@@ -98,7 +135,7 @@ impl ChecksumComparer {
     /// their player will not repeat those reports to a new leader.
     pub fn decide_reports(&mut self, seats: SeatSet, history: &History) {
         for frame in self.get_open_frames(history) {
-            if seats.is_subset(self.reporters[(frame % FRAME_CAPACITY) as usize])
+            if seats.is_subset(self.reporters[self.get_index(frame)])
                 && let Some(partition) = self.find_difference(frame, history)
             {
                 self.decision_deadline_frame_count = 0;
@@ -111,7 +148,7 @@ impl ChecksumComparer {
     }
 
     fn get_open_frames(&self, history: &History) -> Range<u32> {
-        self.next_frame..history.get_frame_count().min(self.next_frame + FRAME_CAPACITY)
+        self.next_frame..history.get_frame_count().min(self.next_frame + self.reporters.len() as u32)
     }
 
     /// Discards the reports of `seats` that would count for their new player: that of the newest frame, which may be the
@@ -121,7 +158,7 @@ impl ChecksumComparer {
         self.final_seats.0 &= !seats.0;
         for frame in self.get_open_frames(history) {
             if frame + 1 == history.get_frame_count() || seats.is_subset(self.differing_seats) {
-                self.reporters[(frame % FRAME_CAPACITY) as usize].0 &= !seats.0;
+                self.reporters[self.get_index(frame)].0 &= !seats.0;
             }
         }
     }
@@ -153,7 +190,7 @@ impl ChecksumComparer {
     fn has_missing_report_before(&self, frame: u32, history: &History) -> bool {
         let open_frames = self.get_open_frames(history);
         let get_reporters = |frame: u32| match open_frames.contains(&frame) {
-            true => self.reporters[(frame % FRAME_CAPACITY) as usize],
+            true => self.reporters[self.get_index(frame)],
             false => SeatSet::EMPTY,
         };
         self.groups.iter().filter(|group| group.is_subset(get_reporters(frame))).any(|group| {
@@ -167,20 +204,30 @@ impl ChecksumComparer {
     pub fn finish(&mut self, reason: EndReason, history: &History) -> End {
         let last_frame = history.get_frame_count().saturating_sub(1);
         self.discard_until(last_frame, history);
-        let reporting_seats = self.reporters[(last_frame % FRAME_CAPACITY) as usize];
+        let reporting_seats = self.reporters[self.get_index(last_frame)];
         self.compare_frame(last_frame, history, MissingReports::Skipped);
         self.decide_ties(history, MissingReports::Ignored);
         self.decision_deadline_frame_count = 0;
         End { reason, last_agreed_frame: self.last_agreed_frame, reporting_seats }
     }
 
+    /// Compares the frames before `end_frame` that stay open for an outage, so that no result depends on their reports.
+    fn decide_until(&mut self, end_frame: u32, history: &History) {
+        let start_frame = std::mem::replace(&mut self.next_undecided_frame, end_frame).max(self.next_frame);
+        if self.desync_frame.is_some() {
+            for frame in start_frame..end_frame.min(self.get_open_frames(history).end) {
+                self.compare_frame(frame, history, MissingReports::Skipped);
+            }
+        }
+    }
+
     /// Compares and discards the frames before `end_frame`, with the reports that there are.
     fn discard_until(&mut self, end_frame: u32, history: &History) {
-        for frame in self.next_frame..end_frame.min(self.next_frame + FRAME_CAPACITY) {
+        for frame in self.next_frame..end_frame.min(self.next_frame + self.reporters.len() as u32) {
             if self.desync_frame.is_some() {
                 self.compare_frame(frame, history, MissingReports::Skipped);
             }
-            self.reporters[(frame % FRAME_CAPACITY) as usize] = SeatSet::EMPTY;
+            self.reporters[self.get_index(frame)] = SeatSet::EMPTY;
         }
         self.next_frame = self.next_frame.max(end_frame);
     }
@@ -196,7 +243,7 @@ impl ChecksumComparer {
 
     /// Also returns the number of reports. One without a high half that matches several sides is on none of them.
     fn partition_reports(&self, frame: u32) -> (Partition, usize) {
-        let index = (frame % FRAME_CAPACITY) as usize;
+        let index = self.get_index(frame);
         let reports = self.groups.iter().zip(&self.checksums[index * self.groups.len()..]);
         let reports = reports.filter(|(group, _)| group.is_subset(self.reporters[index]));
         let full_reports = reports.clone().filter(|(_, checksum)| checksum.high_half.is_some());
@@ -264,7 +311,7 @@ mod tests {
         commit_frames(&mut committed, 0, frame_count * TICK_US, SlotKind::Input);
         let history = committed.get_history().unwrap();
         assert_eq!(u64::from(history.get_frame_count()), frame_count);
-        let mut comparer = ChecksumComparer::new(history);
+        let mut comparer = ChecksumComparer::new(history, u32::MAX);
         for (seat, checksums) in checksums.into_iter().enumerate() {
             comparer.insert(SeatSet::from_seat(seat), ChecksumBatch { checksums, ..ChecksumBatch::default() }, history);
         }
@@ -284,7 +331,7 @@ mod tests {
         let mut committed = start_match();
         commit_frames(&mut committed, 0, TICK_US, SlotKind::Input);
         let history = committed.get_history().unwrap();
-        let mut comparer = ChecksumComparer::new(history);
+        let mut comparer = ChecksumComparer::new(history, u32::MAX);
         for (seat, high_halves) in [(0, None), (1, Some(&[[1; 4]][..])), (0, Some(&[[2; 4]]))] {
             assert_eq!(comparer.desync_frame, None);
             let batch = ChecksumBatch { checksums: &[[7; 4]], high_halves, ..ChecksumBatch::default() };

@@ -66,6 +66,18 @@ struct ExpiryCheck {
     frame_us: u64,
 }
 
+impl ExpiryCheck {
+    /// Returns a check for the rest of the current tick, which is long in a slow room, unless the next frame is overdue.
+    fn at_takeover(context: &SequencerContext, tail: &History) -> Option<Self> {
+        let (schedule, frame_count) = (context.schedule.filter(|_| !tail.is_paused())?, tail.get_frame_count());
+        let get_due_us = |frame| schedule.get_due_us(tail.get_settings(), frame);
+        let frame_us = get_due_us(frame_count.checked_sub(1)?);
+        (frame_us..get_due_us(frame_count))
+            .contains(&context.now_us)
+            .then_some(Self { due_us: context.now_us, frame_us })
+    }
+}
+
 #[derive(Debug)]
 pub(crate) struct Sequencer {
     tail: Tail,
@@ -73,6 +85,8 @@ pub(crate) struct Sequencer {
     pub report_writer: ReportWriter,
     expiry_check: Option<ExpiryCheck>,
     checksums: Option<ChecksumComparer>,
+    /// See [`Self::set_oldest_awaited_frame`].
+    oldest_awaited_frame: u32,
     /// The value of [`Self::get_agreed_frame_count`] under earlier leaders.
     inherited_agreed_frame_count: u32,
     /// The outcomes that the replica refused, as it does during a transfer, at most one for each token. The final
@@ -105,11 +119,12 @@ impl Sequencer {
         Self {
             report_writer: ReportWriter::new(context, &tail, age_us),
             frames: FrameCloser::new(context, &tail),
+            expiry_check: ExpiryCheck::at_takeover(context, &tail),
             resumed_at: ClockReading::before_next_frame(context.now_us, &tail),
             tail,
-            expiry_check: None,
             clock_drift: None,
             checksums: None,
+            oldest_awaited_frame: u32::MAX,
             inherited_agreed_frame_count: 0,
             deferred_outcomes: Vec::new(),
             join_deadline_us,
@@ -189,7 +204,7 @@ impl Sequencer {
                 self.append_actions(context.replica, seats, upstream.actions, host);
             }
             // A client that has seen the last frame must not escape the comparison of its checksum.
-            let is_leaving = upstream.is_leaving && !self.tail.has_all_frames();
+            let is_leaving = upstream.is_leaving && (!self.tail.has_all_frames() || self.precedes_stop(upstream));
             if is_leaving {
                 // The departure removes the seats' outcome from the majority.
                 if self.tail.has_outcome_majority() {
@@ -205,6 +220,15 @@ impl Sequencer {
             }
         }
         self.tail.get_length() != old_length || self.frames.may_close(context, &self.tail)
+    }
+
+    /// Returns whether the game that sent `upstream` had not reached the end of the stopped match.
+    #[cold]
+    fn precedes_stop(&self, upstream: &Upstream) -> bool {
+        match upstream.checksums {
+            Some(batch) => !batch.is_final,
+            None => self.stopped_log_length.is_some_and(|length| upstream.acknowledged_length < length),
+        }
     }
 
     /// Appends whatever is due, and returns when it must run again, a commit or an input aside.
@@ -327,7 +351,8 @@ impl Sequencer {
     }
 
     fn end(&mut self, replica: &mut Replica, reason: EndReason, host: &mut impl Host) {
-        let comparer = self.checksums.get_or_insert_with(|| ChecksumComparer::new(&self.tail));
+        let comparer =
+            self.checksums.get_or_insert_with(|| ChecksumComparer::new(&self.tail, self.oldest_awaited_frame));
         let end = comparer.finish(reason, &self.tail);
         let end = End { last_agreed_frame: self.get_agreed_frame_count().checked_sub(1), ..end };
         self.propose_desync(replica, host);
@@ -364,7 +389,8 @@ impl Sequencer {
         batch: ChecksumBatch,
         host: &mut impl Host,
     ) {
-        let comparer = self.checksums.get_or_insert_with(|| ChecksumComparer::new(&self.tail));
+        let comparer =
+            self.checksums.get_or_insert_with(|| ChecksumComparer::new(&self.tail, self.oldest_awaited_frame));
         comparer.insert(seats, batch, &self.tail);
         match self.tail.get_stop_reason() {
             Some(reason) if !self.is_awaiting_checksums() && !self.tail.is_awaiting_verdict() => {

@@ -7,9 +7,9 @@ use framelog_replication::Replica;
 use super::ChecksumComparer;
 use crate::Host;
 use crate::checksum_handover::{
-    ChecksumBlock, DifferenceSummary, FRAME_CAPACITY, MAX_SIDE_COUNT, OpenReports, discard_old_reports,
-    iter_stored_reports,
+    ChecksumBlock, DifferenceSummary, MAX_SIDE_COUNT, OpenReports, discard_old_reports, iter_stored_reports,
 };
+use crate::checksum_horizon::get_oldest_open_frame;
 use crate::local_state::LocalRoomState;
 use crate::message::RoomMessage;
 use crate::sequencer::Sequencer;
@@ -42,7 +42,7 @@ impl ChecksumComparer {
     /// `gone_seats` while a claimed seat has yet to report.
     #[inline]
     fn find_open_seats(&self, frame: u32, [claimed_seats, gone_seats]: [SeatSet; 2], history: &History) -> SeatSet {
-        let reporters = self.reporters[(frame % FRAME_CAPACITY) as usize];
+        let reporters = self.reporters[self.get_index(frame)];
         match claimed_seats.is_subset(reporters) {
             true => SeatSet::EMPTY,
             false if self.desync_frame.is_some() && self.is_undecided(frame, history) => reporters,
@@ -81,10 +81,7 @@ impl Sequencer {
             for (group_index, &seats) in groups.filter(|(_, seats)| seats.is_subset(all_open_seats)) {
                 let reports =
                     open_seats.iter().filter(|(_, open_seats)| seats.is_subset(*open_seats)).map(|&(frame, _)| {
-                        (
-                            frame,
-                            comparer.checksums[(frame % FRAME_CAPACITY) as usize * comparer.groups.len() + group_index],
-                        )
+                        (frame, comparer.checksums[comparer.get_index(frame) * comparer.groups.len() + group_index])
                     });
                 let block = ChecksumBlock::new(first_frame, reports);
                 if let (Some(state), Some(batch)) = (history.get_group_state(seats), block.get_batch()) {
@@ -142,20 +139,27 @@ impl Sequencer {
         summary.is_some() && summary != LocalRoomState::load(replica).differences
     }
 
+    /// Keeps the frames from `frame` on open for the checksums of a game that has had an outage.
+    pub fn set_oldest_awaited_frame(&mut self, frame: u32) {
+        self.oldest_awaited_frame = frame;
+        self.checksums.iter_mut().for_each(|comparer| comparer.set_oldest_awaited_frame(frame));
+    }
+
     /// Continues the comparisons of earlier leaders. The next report or the end logs what that finds.
     pub fn inherit_checksums(&mut self, replica: &mut Replica) {
         let history = &*self.tail;
-        discard_old_reports(replica, history.get_frame_count());
+        let create_comparer = || ChecksumComparer::new(history, self.oldest_awaited_frame);
+        discard_old_reports(replica, get_oldest_open_frame(history.get_frame_count(), self.oldest_awaited_frame));
         let summary = LocalRoomState::load(replica).differences;
         if let Some(summary) = summary.filter(|summary| summary.first_frame < history.get_frame_count()) {
-            self.checksums.get_or_insert_with(|| ChecksumComparer::new(history)).restore_differences(summary, history);
+            self.checksums.get_or_insert_with(create_comparer).restore_differences(summary, history);
         }
         for OpenReports { seats, generation, batch } in iter_stored_reports(replica, history.get_frame_count()) {
             let has_vote = history.get_desync().is_none_or(|desync| !seats.is_subset(desync.minority));
             let is_kept =
                 |state: &SeatState| generation == state.generation || (generation < state.generation && has_vote);
             if history.get_group_state(seats).is_some_and(is_kept) {
-                self.checksums.get_or_insert_with(|| ChecksumComparer::new(history)).insert(seats, batch, history);
+                self.checksums.get_or_insert_with(create_comparer).insert(seats, batch, history);
             }
         }
     }
