@@ -20,10 +20,13 @@ That broke `a_match_goes_on_after_its_three_servers_have_become_unreachable_for_
 
 **Cost.** `framelog replay inspect` can count one reconnect less for a relaunch in an earlier release's replay than its stored result does.
 
-**What remains.** A session that returns and reaches only a follower asks for a relay after 350 ms and a round trip. The follower reports no contact while the log shows the seat as `Late`, so the seat is absent for a few frames between.
-`known_issue_return_through_a_relay_is_two_reconnects` shows it. Such reports would also be sent for every late player's hedges in an overload.
-
-A return at the end of a servers' outage also counts twice: the queued frames close at once, and outnumber the frames for which a contact counts. `known_issue_return_at_the_end_of_an_outage_is_two_reconnects` shows it.
-The fix to try is to judge those frames by the local time of the contact, which `Presence` has in an outage.
-
 **Tests.** `relaunch_after_an_absence_is_one_reconnect` failed before. `first_claim_after_a_return_is_no_further_reconnect_whatever_the_checkpoint` covers the checkpoint.
+
+## Two more ways to count twice
+
+**Through a follower.** A session that reaches only a follower asks for a relay after 350 ms and a round trip. The follower relayed it only while the log showed it as absent, so the seat was absent again for a few frames between.
+The follower now goes on for 1.5 s, with one message in 100 ms, until the seat has an input. Reporting every late player's contacts was rejected, because in an overload that is every player.
+
+**At the end of an outage.** The frames that roommates have queued close at once, and outnumbered the frames for which a contact counts. Within 100 ms of a pause's end, they no longer count as silence for a player who was heard just before them.
+
+`return_through_a_relay_is_one_reconnect` and `return_at_the_end_of_an_outage_is_one_reconnect` were the expected failures.

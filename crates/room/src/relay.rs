@@ -1,7 +1,7 @@
 //! Players who do not reach the leader: a follower or a former leader forwards their messages, and leadership moves if
 //! most players depend on that, or if a player reaches only a follower that the leader does not.
 
-use framelog_protocol::{History, MemberId, RECONNECT_WINDOW_MS, SeatSet, Upstream};
+use framelog_protocol::{History, MemberId, RECONNECT_WINDOW_MS, SeatSet, SlotKind, Upstream};
 use framelog_replication::{Ballot, Replica};
 
 use crate::Host;
@@ -14,6 +14,10 @@ pub(crate) const HANDOVER_DURATION_US: u64 = 500_000;
 const RELAY_INTERVAL_US: u64 = 2_000;
 /// Covers the messages that a link releases together after it held them for a second.
 const RELAY_BURST_COUNT: u64 = 64;
+/// A player who has returned to a follower asks for a relay within this time. Until then, one of its messages in each
+/// interval keeps the leader from recording it as absent again.
+const RETURN_DURATION_US: u64 = 1_500_000;
+const RETURN_RELAY_INTERVAL_US: u64 = 100_000;
 /// How long most players must have been relayed before leadership follows them.
 const TRANSFER_DELAY_US: u64 = 500_000;
 /// The longest gap in the reports of a player who keeps reaching one replica. They pause while a frame shows a contact.
@@ -49,6 +53,14 @@ struct UnreachedLeaders {
     cut_off_reports: Vec<EventSeries<(SeatSet, Ballot)>>,
 }
 
+/// A player whom this replica has heard while the log showed it as absent.
+#[derive(Clone, Copy, Debug)]
+struct Return {
+    seats: SeatSet,
+    next_relay_us: u64,
+    end_us: u64,
+}
+
 /// The forwarding side.
 #[derive(Debug, Default)]
 pub(crate) struct Relay {
@@ -59,6 +71,7 @@ pub(crate) struct Relay {
     /// The time up to which each token has spent its budget of relayed messages, indexed by its first seat.
     spent_until_us: Vec<u64>,
     unreached_leaders: Option<Box<UnreachedLeaders>>,
+    returns: Vec<Return>,
 }
 
 impl Relay {
@@ -125,7 +138,8 @@ impl Relay {
         let is_absent = history.get_group_state(sender.seats).is_some_and(|state| state.absent_frame_count > 0);
         // The leader would log an old message as the player's presence.
         let is_live = arrival.is_recent() && !history.has_ended();
-        let is_needed = is_live && (upstream.wants_relay || is_handing_over || is_absent);
+        let is_returning = is_live && self.update_return(arrival.now_us, sender.seats, is_absent, history);
+        let is_needed = is_live && (upstream.wants_relay || is_handing_over || is_returning);
         let successor_id = self.successor_id.filter(|_| is_handing_over);
         let leader = replica.get_leader().filter(|_| !replica.is_leader());
         let target = leader.or_else(|| replica.get_members().find(|member| Some(member.id) == successor_id));
@@ -137,6 +151,17 @@ impl Relay {
             host.get_counters().relayed_message_total += 1;
             RoomMessage::Relay { sender, upstream: *upstream }.send(target, host);
         }
+    }
+
+    /// Takes in a message of `seats`, and returns whether their return needs it relayed.
+    fn update_return(&mut self, now_us: u64, seats: SeatSet, is_absent: bool, history: &History) -> bool {
+        let has_input = seats.iter().any(|seat| history.get_slot_kinds().get(seat) == SlotKind::Input);
+        self.returns.retain(|other| now_us < other.end_us && !(other.seats == seats && (is_absent || has_input)));
+        if is_absent {
+            self.returns.push(Return { seats, next_relay_us: now_us, end_us: now_us + RETURN_DURATION_US });
+        }
+        let due_return = self.returns.iter_mut().find(|other| other.seats == seats && other.next_relay_us <= now_us);
+        due_return.map(|due_return| due_return.next_relay_us = now_us + RETURN_RELAY_INTERVAL_US).is_some()
     }
 
     /// Returns whether one more message of `seats` may be relayed now, and counts it if so.

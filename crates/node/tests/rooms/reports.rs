@@ -181,8 +181,7 @@ fn play_return_after_outage() -> World {
 }
 
 #[test]
-#[should_panic(expected = "reconnect_count")]
-fn known_issue_return_at_the_end_of_an_outage_is_two_reconnects() {
+fn return_at_the_end_of_an_outage_is_one_reconnect() {
     assert_eq!(end_match(&mut play_return_after_outage()).seats[2].reconnect_count, 1, "reconnect_count");
 }
 
@@ -243,9 +242,10 @@ fn relaunch_after_an_absence_is_one_reconnect() {
 }
 
 #[test]
-#[should_panic(expected = "reconnect_count")]
-fn known_issue_return_through_a_relay_is_two_reconnects() {
-    assert_one_reconnect(40, false, true);
+fn return_through_a_relay_is_one_reconnect() {
+    for (rtt_ms, is_relaunch) in [(0, false), (40, false), (120, false), (300, false), (120, true), (300, true)] {
+        assert_one_reconnect(rtt_ms, is_relaunch, true);
+    }
 }
 
 #[test]

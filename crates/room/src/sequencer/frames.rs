@@ -30,6 +30,8 @@ const CLOCK_CHECK_DURATION_US: u64 = 100_000;
 const CLOCK_CHECK_INTERVAL_US: u64 = 10_000;
 /// A complete frame closes up to this long before it is due, which takes the clients' safety margin out of the latency.
 const MAX_EARLY_CLOSE_US: u64 = 5000;
+/// The frames that players have queued in a pause close within this time.
+const MAX_BURST_DURATION_US: u64 = 100_000;
 /// The players learn within this time that their groups of frames have become smaller.
 const GROUP_CHANGE_DURATION_US: u64 = 500_000;
 
@@ -43,6 +45,7 @@ pub(super) struct FrameCloser {
     /// When the next frame asked to be looked at again.
     wake_us: Option<u64>,
     clock_check_end_us: u64,
+    burst_end_us: u64,
     /// The frames that are due together.
     frames_per_datagram: u32,
     /// Until the time in it, the players may still send groups of this larger size.
@@ -78,6 +81,7 @@ impl FrameCloser {
             is_stalled: false,
             wake_us: None,
             clock_check_end_us: 0,
+            burst_end_us: 0,
             frames_per_datagram: tail.get_settings().frames_per_datagram,
             previous_groups: (1, 0),
             deadline_policy: DeadlinePolicy::new(now_us, next_due_us, tail),
@@ -141,7 +145,8 @@ impl FrameCloser {
         self.wake_us = self.update_deadline(context, tail, host);
         if self.wake_us.is_none() {
             self.log_clock.log_next_frame(context, tail, host);
-            close_frame(context, tail, host);
+            let is_queued = now_us < self.burst_end_us && self.resumption != Resumption::Running;
+            close_frame(context, tail, is_queued, host);
             let is_grouped = self.frames_per_datagram > tail.get_settings().frames_per_datagram;
             host.get_counters().grouped_frame_total += u64::from(is_grouped);
         }
@@ -181,6 +186,7 @@ impl FrameCloser {
         let step = self.resumption.take_step(now_us, overdue_us, context.inputs.get_arrivals(frame).received, awaited);
         if was_awaiting_players && matches!(step, ResumptionStep::Close | ResumptionStep::Rebase) {
             context.inputs.stop_awaiting(awaited);
+            self.burst_end_us = now_us + MAX_BURST_DURATION_US;
         }
         let deadline_us = match step {
             ResumptionStep::ApplyDeadline => {
@@ -275,12 +281,12 @@ fn replace_schedule(context: &mut SequencerContext, tail: &History, lead_us: u64
 }
 
 #[inline]
-fn close_frame(context: &mut SequencerContext, tail: &mut Tail, host: &mut impl Host) {
+fn close_frame(context: &mut SequencerContext, tail: &mut Tail, is_queued: bool, host: &mut impl Host) {
     let frame = tail.get_frame_count();
     let (mut kinds, mut changed_seats) = (SlotKinds::default(), SeatSet::EMPTY);
     let mut changed_inputs = ArrayVec::<u8, MAX_FRAME_INPUT_BYTES>::new();
     let (present_seats, silent_seats) =
-        context.inputs.finish_frame(context.now_us, tail, context.presence.take_unrecorded_seats());
+        context.inputs.finish_frame(context.now_us, tail, context.presence.take_unrecorded_seats(), is_queued);
     let silences = if silent_seats.is_empty() { Vec::new() } else { build_silences(tail, silent_seats) };
     let (received, inputs) = (context.inputs.get_arrivals(frame).received, context.inputs.get_inputs(frame));
     let input_bytes = tail.get_settings().input_bytes;

@@ -163,9 +163,15 @@ impl Inputs {
 
     /// Notes that the frame after `tail` closes, and returns the seats that it records as connected, and those that have its
     /// input but have been silent for the presence timeout. `contacted_seats` have reached some replica since the previous
-    /// frame.
+    /// frame. With `is_queued`, the frame is one of those that close at once after a pause, so no player had time for a message.
     #[inline]
-    pub(super) fn finish_frame(&mut self, now_us: u64, tail: &History, contacted_seats: SeatSet) -> (SeatSet, SeatSet) {
+    pub(super) fn finish_frame(
+        &mut self,
+        now_us: u64,
+        tail: &History,
+        contacted_seats: SeatSet,
+        is_queued: bool,
+    ) -> (SeatSet, SeatSet) {
         let (settings, received) = (tail.get_settings(), self.get_arrivals(tail.get_frame_count()).received);
         let presence_frame_count = get_presence_frame_count(settings);
         let (mut present_seats, mut silent_seats) = (SeatSet::EMPTY, SeatSet::EMPTY);
@@ -173,7 +179,8 @@ impl Inputs {
             let is_present = player.is_present(now_us);
             let has_message = std::mem::take(&mut player.has_new_message);
             let has_contact = has_message || player.seats.is_subset(contacted_seats);
-            player.silent_frame_count = if has_contact { 0 } else { player.silent_frame_count.saturating_add(1) };
+            let is_heard = has_contact || (is_queued && player.silent_frame_count == 0);
+            player.silent_frame_count = if is_heard { 0 } else { player.silent_frame_count.saturating_add(1) };
             player.has_indirect_contact = !has_message && (has_contact || player.has_indirect_contact);
             let silent_frame_count = u32::from(player.silent_frame_count);
             let is_in_contact = has_contact
