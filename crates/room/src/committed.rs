@@ -24,7 +24,7 @@ pub(crate) struct LogChanges {
     pub has_closure: bool,
     /// The entries included entry 0.
     pub has_creation: bool,
-    /// A seat's absence began in one of the frames.
+    /// A seat's absence began in one of the frames, or with its reopening.
     pub has_new_absence: bool,
     /// The entries showed for the first time that no frame follows.
     pub stop: Option<StopAge>,
@@ -242,6 +242,7 @@ impl CommittedLog {
                     self.snapshot_index.get_or_insert_default().insert_digest(history, seats, digest);
                 }
                 Entry::Left { .. } | Entry::Expired { .. } | Entry::Kicked { .. } => changes.has_closure = true,
+                Entry::Reopened { .. } => changes.has_new_absence = true,
                 Entry::Started => self.started_length = Some(history.get_length()),
                 Entry::Ended(_) => {
                     (changes.has_new_status, changes.has_closure) = (true, true);

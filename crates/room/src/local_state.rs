@@ -23,7 +23,8 @@ const _: () = assert!(5 * VALUE_COUNT <= MAX_NOTES_BYTES, "a u32 takes up to 5 b
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct LocalRoomState {
-    /// For each seat group, the frame count at the latest contact that the log does not show.
+    /// For each seat group, the frame count at the latest contact that the log does not show. A slow room has the
+    /// time since that frame in the high bits.
     pub contact_frame_counts: [u32; MAX_SEAT_COUNT],
     /// See [`AgreedFrames`](crate::agreed_frames::AgreedFrames).
     pub agreed_frame_count: u32,

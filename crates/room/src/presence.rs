@@ -3,11 +3,13 @@
 //! Each contact with a player starts a [`Window`] on two clocks. *Room time* counts confirmed frames: it stops
 //! in a pause, and means the same on every replica and after a restart. *Local time* goes on where there are no frames.
 //! Windows merge by their maximum, whether they come from the log, a datagram, another replica or this replica's disk.
-//! A seat expires when the merged window has passed on both clocks, and the client socket has been read up to its end.
+//! A seat expires [`EXPIRY_MARGIN_US`] after the merged window has passed on both clocks, once the client socket has been
+//! read up to that time.
 
 mod handshake_margins;
 mod late_returns;
 mod sessions;
+mod stored_contacts;
 #[cfg(test)]
 mod tests;
 
@@ -18,6 +20,7 @@ use smallvec::SmallVec;
 use self::handshake_margins::HandshakeMargins;
 pub(crate) use self::sessions::ClaimVerdict;
 use self::sessions::Sessions;
+use self::stored_contacts::{decode_contact, encode_contact, select_later_contact};
 use crate::Host;
 use crate::clock_drift::ClockDrift;
 use crate::committed::{CommittedLog, LogChanges, StopAge};
@@ -27,25 +30,32 @@ use crate::sequencer::{Schedule, get_presence_timeout_us};
 use crate::timers::{Timer, Timers};
 
 const REPORT_INTERVAL_US: u64 = 250_000;
-/// A return is accepted until this long before the window's end, on any replica.
-const MAX_SHORTFALL_US: u64 = 500_000;
-/// A contact this soon after the last one that the log shows is not reported.
+/// A seat is kept for this long after its window, because a replica may date the last contact that much too early.
+const EXPIRY_MARGIN_US: u64 = 400_000;
+/// A contact this soon after the last one that the log shows is not reported while the log shows its player as present.
 const UNREPORTED_CONTACT_US: u64 = 400_000;
-const _: () = assert!(UNREPORTED_CONTACT_US < MAX_SHORTFALL_US);
+/// The same once the log's window has stopped advancing. The rest of the margin covers the time until a client's next probe.
+const UNREPORTED_LAST_CONTACT_US: u64 = 200_000;
+const _: () = assert!(UNREPORTED_LAST_CONTACT_US < EXPIRY_MARGIN_US && UNREPORTED_CONTACT_US <= EXPIRY_MARGIN_US);
 /// Room time counts as stopped once a frame is this late.
 const MAX_FRAME_DELAY_US: u64 = 300_000;
 
-/// A return is refused at most this long after the window, so no allowance below may reach it.
+/// A return is refused at most this long after the window, so no allowance below may reach it together with the margin.
 const MAX_EXCESS_US: u64 = 1_000_000;
 /// A datagram that may have waited in the socket is dated this long after the earliest time at which it can have arrived.
-const QUEUE_MARGIN_US: u64 = 500_000;
+const QUEUE_MARGIN_US: u64 = 200_000;
+/// A datagram that may have waited for longer does not show that its sender is still there.
+const MAX_RECENT_QUEUE_DELAY_US: u64 = 500_000;
 /// The frames that players queue in a pause are confirmed at once after it, so room time runs on for this long.
-const PAUSE_MARGIN_US: u64 = 700_000;
+const PAUSE_MARGIN_US: u64 = 300_000;
 /// A leader that has never heard a player may be at an address that the player has yet to be redirected to. A browser
 /// gets at least this time for its handshakes.
-const REDIRECT_ALLOWANCE_US: u64 = 700_000;
+const REDIRECT_ALLOWANCE_US: u64 = 300_000;
+const MAX_ALLOWANCE_US: u64 = MAX_EXCESS_US - EXPIRY_MARGIN_US;
 const _: () = assert!(
-    QUEUE_MARGIN_US < MAX_EXCESS_US && PAUSE_MARGIN_US < MAX_EXCESS_US && REDIRECT_ALLOWANCE_US < MAX_EXCESS_US
+    MAX_RECENT_QUEUE_DELAY_US < MAX_ALLOWANCE_US
+        && PAUSE_MARGIN_US < MAX_ALLOWANCE_US
+        && REDIRECT_ALLOWANCE_US < MAX_ALLOWANCE_US
 );
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -71,7 +81,7 @@ impl Arrival {
     /// Returns whether the datagram shows that its sender is still there.
     #[inline]
     pub fn is_recent(self) -> bool {
-        self.queue_delay_us <= QUEUE_MARGIN_US
+        self.queue_delay_us <= MAX_RECENT_QUEUE_DELAY_US
     }
 
     /// Returns whether `history` has the frames that were due at the arrival. A replica that lags commits frames too.
@@ -108,13 +118,14 @@ impl Window {
     fn from_log(history: &History, seats: SeatSet, frame_us: u64) -> Self {
         let settings = history.get_settings();
         let (state, tick_us) = (history.get_group_state(seats), settings.get_frame_time_us(1));
+        let timeout_us = get_presence_timeout_us(settings);
         let initial_absence_us = match state.and_then(|state| state.session_id) {
-            Some(_) => get_presence_timeout_us(settings),
+            Some(_) => timeout_us + tick_us - get_max_log_error_us(history),
             // An unclaimed seat is absent from the first frame after the start or its reopening.
             None => tick_us.max(UNREPORTED_CONTACT_US),
         };
         let absence_us = match history.get_silent_frame_count(seats) {
-            0 if get_slot_kind(history, seats) == Some(SlotKind::Late) => initial_absence_us.saturating_sub(tick_us),
+            0 if get_slot_kind(history, seats) == Some(SlotKind::Late) => timeout_us.saturating_sub(tick_us),
             0 => 0,
             frame_count => settings.get_frame_time_us(frame_count - 1) + initial_absence_us,
         };
@@ -130,9 +141,12 @@ impl Window {
     fn from_unreported_contact(history: &History, seats: SeatSet, frame_us: u64) -> Self {
         let (logged, timeout_us) =
             (Self::from_log(history, seats, frame_us), get_presence_timeout_us(history.get_settings()));
-        let is_imprecise = is_log_imprecise(history) && !is_absent(history, seats) && !history.has_all_frames();
-        let shift =
-            |end_us: u64| if is_imprecise { end_us.saturating_sub(timeout_us) } else { end_us + UNREPORTED_CONTACT_US };
+        let is_advancing = !is_absent(history, seats) && !history.has_all_frames();
+        let shift = |end_us: u64| match is_advancing {
+            true if is_log_imprecise(history) => end_us.saturating_sub(timeout_us),
+            true => end_us + UNREPORTED_CONTACT_US,
+            false => end_us + UNREPORTED_LAST_CONTACT_US,
+        };
         Self { end_room_time_us: shift(logged.end_room_time_us), end_us: shift(logged.end_us) }
     }
 
@@ -167,6 +181,14 @@ impl ClockReading {
 #[inline]
 fn get_window_us(history: &History) -> u64 {
     history.get_settings().get_reconnect_window_us()
+}
+
+/// Returns by how much [`Window::from_log`] can date a claimed seat's last contact too late. That is a tick, except in a slow
+/// room, whose contacts are all reported: there a part of the error is too early instead, by at most the margin.
+#[inline]
+fn get_max_log_error_us(history: &History) -> u64 {
+    let tick_us = history.get_settings().get_frame_time_us(1);
+    if is_log_imprecise(history) { tick_us - EXPIRY_MARGIN_US.min(tick_us / 2) } else { tick_us }
 }
 
 /// Returns whether a late frame can stand for a contact that is older than [`UNREPORTED_CONTACT_US`].
@@ -219,12 +241,18 @@ fn has_current_input(history: &History, seats: SeatSet, frame_us: u64, time_us: 
         && !(history.has_all_frames() || history.has_queued_frames() || is_log_imprecise(history))
 }
 
-/// Limits the end of a window from another log, which a recovery may have shortened, to what a contact could start now.
-fn limit_window_end(end_room_time_us: u64, history: &History) -> u64 {
-    end_room_time_us.min(get_room_time_us(history) + PAUSE_MARGIN_US + get_window_us(history))
+/// Returns for how long room time runs on after the newest frame.
+#[inline]
+fn get_max_lead_us(history: &History) -> u64 {
+    PAUSE_MARGIN_US.max(history.get_settings().get_frame_time_us(1))
 }
 
-/// Writes the window of the seat group at `index` to the disk, as the frame count at its contact.
+/// Limits the end of a window from another log, which a recovery may have shortened, to what a contact could start now.
+fn limit_window_end(end_room_time_us: u64, history: &History) -> u64 {
+    end_room_time_us.min(get_room_time_us(history) + get_max_lead_us(history) + get_window_us(history))
+}
+
+/// Writes the window of the seat group at `index` to the disk, as the room time of its contact.
 fn store_window_end(
     index: usize,
     end_room_time_us: u64,
@@ -232,9 +260,10 @@ fn store_window_end(
     replica: &mut Replica,
     host: &mut impl Host,
 ) {
-    let frame_count = history.get_settings().count_frames(end_room_time_us.saturating_sub(get_window_us(history)) + 1);
+    let value = encode_contact(end_room_time_us.saturating_sub(get_window_us(history)), history.get_settings());
     LocalRoomState::update(replica, host, |state| {
-        state.contact_frame_counts[index] = state.contact_frame_counts[index].max(frame_count);
+        let stored_value = &mut state.contact_frame_counts[index];
+        *stored_value = select_later_contact(*stored_value, value);
     });
 }
 
@@ -299,6 +328,12 @@ impl Player {
         self.get_reported_window().merge(self.indirect)
     }
 
+    /// Returns the local time until which a return is accepted after the last frame.
+    #[inline]
+    fn get_final_end_us(&self) -> u64 {
+        self.get_window().end_us + EXPIRY_MARGIN_US
+    }
+
     #[inline]
     fn get_reported_window(&self) -> Window {
         Window { end_us: self.direct.end_us.max(self.leader_end_us), ..self.direct }
@@ -357,7 +392,7 @@ impl Presence {
 
     /// Returns the local time until which a slow browser's return can still arrive after the last frame.
     fn get_extended_end_us(&self, player: &Player) -> u64 {
-        player.get_window().end_us + self.cold.handshake_margins.get_extension_us(player.seats)
+        player.get_final_end_us() + self.cold.handshake_margins.get_extension_us(player.seats)
     }
 
     /// Returns the access of `sender` after the committed `history`.
@@ -459,19 +494,24 @@ impl Presence {
         (self.get_window_end_us(tail, frame_us, seats) + extension_us + queue_delay_us).saturating_sub(now_us)
     }
 
-    /// Returns the local time at which the window of `seats` has passed on both clocks if frames go on.
+    /// Returns the local time at which the window of `seats` and its margin have passed on both clocks if frames go on.
     fn get_window_end_us(&self, tail: &History, frame_us: u64, seats: SeatSet) -> u64 {
         let player = self.find_player(seats).copied().unwrap_or_default();
         let mut logged = Window::from_log(tail, seats, frame_us);
         if !seats.is_subset(self.cold.hello_seats) {
-            // The log dates a contact up to a tick too late, and both together may exceed `MAX_EXCESS_US`.
+            // The log dates a contact up to a tick too late, and both together may exceed `MAX_ALLOWANCE_US`.
             let is_claimed = tail.get_group_state(seats).is_some_and(|state| state.session_id.is_some());
-            let max_error_us = if is_claimed { tail.get_settings().get_frame_time_us(1) } else { 0 };
-            let error_us = logged.end_room_time_us.saturating_sub(player.get_window().end_room_time_us);
-            logged.end_room_time_us += REDIRECT_ALLOWANCE_US.saturating_sub(error_us.min(max_error_us));
+            let (tick_us, max_error_us) = match is_claimed {
+                true => (tail.get_settings().get_frame_time_us(1), get_max_log_error_us(tail)),
+                false => (0, 0),
+            };
+            let earliest_us = logged.end_room_time_us.saturating_sub(max_error_us);
+            let end_room_time_us = player.get_window().end_room_time_us.clamp(earliest_us, earliest_us + tick_us);
+            logged.end_room_time_us = logged.end_room_time_us.max(end_room_time_us + REDIRECT_ALLOWANCE_US);
         }
         let window = player.get_window().merge(logged);
         window.end_us.max((frame_us + window.end_room_time_us).saturating_sub(get_room_time_us(tail)))
+            + EXPIRY_MARGIN_US
     }
 
     /// Extends the window of `seats` so that room time counts no faster than local time since `reading`. The result is
@@ -486,7 +526,7 @@ impl Presence {
             return;
         }
         player.leader_end_us = player.leader_end_us.max(end_us);
-        self.needs_report |= end_us > frame_us.max(logged.end_us + UNREPORTED_CONTACT_US);
+        self.needs_report |= end_us > frame_us.max(logged.end_us + UNREPORTED_LAST_CONTACT_US);
     }
 
     /// Keeps a further `excess_us` of the absence of `seats` in `tail` from counting. The result is reported like a contact.
@@ -495,7 +535,7 @@ impl Presence {
             let logged = Window::from_log(tail, seats, 0);
             let end_room_time_us = player.get_window().merge(logged).end_room_time_us + excess_us;
             player.direct = player.direct.merge(Window { end_room_time_us, end_us: 0 });
-            self.needs_report |= end_room_time_us > logged.end_room_time_us + UNREPORTED_CONTACT_US;
+            self.needs_report |= end_room_time_us > logged.end_room_time_us + UNREPORTED_LAST_CONTACT_US;
         }
     }
 
@@ -569,7 +609,7 @@ impl Presence {
         let Some(history) = committed.get_history() else { return };
         let Some(player) = self.players.iter_mut().find(|player| player.seats == seats) else { return };
         let (time_us, frame_us) = (arrival.get_time_us(), committed.get_frame_commit_us());
-        let max_lead_us = if history.get_frame_count() == 0 { 0 } else { PAUSE_MARGIN_US };
+        let max_lead_us = if history.get_frame_count() == 0 { 0 } else { get_max_lead_us(history) };
         let end_room_time_us = get_room_time_us(history) + get_window_us(history) + time_us.min(frame_us + max_lead_us);
         let window = Window {
             end_room_time_us: end_room_time_us.saturating_sub(frame_us),
@@ -719,26 +759,27 @@ impl Presence {
     /// Reads the windows that [`Self::send_reports`] wrote to the disk: every replica may have restarted since. A leader
     /// also gives the log's windows a local time, and reports them like its own contacts.
     fn restore_windows(&mut self, now: ClockReading, history: &History, replica: &Replica) {
-        self.cold.recovery = replica.is_leader().then_some(now);
+        let (settings, values) = (history.get_settings(), LocalRoomState::load(replica).contact_frame_counts);
+        // The latest contact shows how much of a tick had passed since the newest frame, and was no pause.
+        let latest_contact_us = decode_contact(values.into_iter().fold(0, select_later_contact), settings);
+        let room_time_us = latest_contact_us.clamp(now.room_time_us, now.room_time_us + settings.get_frame_time_us(1));
+        self.cold.recovery = replica.is_leader().then_some(ClockReading { room_time_us, ..now });
         for player in self.players.iter_mut().filter(|_| replica.is_leader()) {
             let logged = Window::from_log(history, player.seats, now.time_us);
             // The log dates a contact up to a tick too late, so the allowances count from the earliest time that it permits.
-            let tick_us = history.get_settings().get_frame_time_us(1);
-            let end_room_time_us = logged.end_room_time_us.saturating_sub(tick_us);
+            let error_us = get_max_log_error_us(history);
+            let end_room_time_us = logged.end_room_time_us.saturating_sub(error_us);
             player.direct = player.direct.merge(Window { end_room_time_us, end_us: 0 });
-            player.leader_end_us = player.leader_end_us.max(logged.end_us.saturating_sub(tick_us));
+            player.leader_end_us = player.leader_end_us.max(logged.end_us.saturating_sub(error_us));
         }
-        let stored_contacts = self.players.iter_mut().zip(LocalRoomState::load(replica).contact_frame_counts);
-        for (player, frame_count) in stored_contacts.filter(|(_, frame_count)| *frame_count > 0) {
-            // A frame count dates its contact up to a tick too early.
-            let allowance_us = history.get_settings().get_frame_time_us(1).saturating_sub(UNREPORTED_CONTACT_US);
-            let noted_end_us =
-                history.get_settings().get_frame_time_us(frame_count) + allowance_us + get_window_us(history);
+        let stored_contacts = self.players.iter_mut().zip(values);
+        for (player, value) in stored_contacts.filter(|(_, value)| *value > 0) {
+            let noted_end_us = decode_contact(value, settings) + get_window_us(history);
             let end_room_time_us = limit_window_end(noted_end_us, history);
             let end_us =
                 self.cold.recovery.map_or(0, |recovery| recovery.convert_window_end(end_room_time_us, history));
             player.direct = player.direct.merge(Window { end_room_time_us, end_us: 0 });
-            player.indirect = player.indirect.merge(Window { end_room_time_us, end_us });
+            player.leader_end_us = player.leader_end_us.max(end_us);
         }
     }
 
@@ -774,7 +815,7 @@ impl Presence {
         let excess_us = drift.clock_drift.measure_excess_us(now_us, now_us - drift.start_us, replica, host);
         let extension_us = excess_us.saturating_sub(drift.discounted_us);
         drift.discounted_us += extension_us;
-        for player in self.players.iter_mut().filter(|player| extension_us > 0 && now_us < player.get_window().end_us) {
+        for player in self.players.iter_mut().filter(|player| extension_us > 0 && now_us < player.get_final_end_us()) {
             player.indirect.end_us = player.get_window().end_us + extension_us;
         }
     }

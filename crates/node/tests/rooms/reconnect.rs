@@ -76,7 +76,7 @@ fn follower_relays_while_the_leader_is_unreachable() {
 #[test]
 fn player_returning_within_the_window_plays_again() {
     for disturb in [|_: &mut World| {}, stop_leader] {
-        let world = run_absence(19_500, disturb);
+        let world = run_absence(20_000, disturb);
         world.players[0].assert_plays_cleanly(60);
         assert!(
             world.players[0].events.contains(&Event::Interrupted) && world.players[0].events.contains(&Event::Resumed)
@@ -143,7 +143,7 @@ fn brief_return_to_any_one_replica_restarts_the_window() {
                     })
                 };
                 let case = format!("node {node_index}, {frame_limit} frames, {is_relaunched}, {is_paused}");
-                assert_eq!(run(19_200), expected_state, "{case}");
+                assert_eq!(run(20_000), expected_state, "{case}");
                 assert!(matches!(run(21_000), SessionState::Failed(SessionError::Refused(_))), "{case}");
             }
         }
@@ -182,7 +182,7 @@ fn reconnect_after(world: &mut World, delay_ms: u64) -> SessionState {
 #[test]
 fn return_in_a_pause_restarts_the_window_although_all_replicas_then_restart() {
     for node_index in 0..3 {
-        for (absence_ms, expected_state) in [(19_400, SessionState::Playing), (21_000, SEAT_EXPIRED)] {
+        for (absence_ms, expected_state) in [(20_000, SessionState::Playing), (21_000, SEAT_EXPIRED)] {
             let mut world = run_return_before_restart(World::start_match(), 15_000, 1000, node_index);
             assert_eq!(reconnect_after(&mut world, absence_ms - 50), expected_state, "node {node_index}");
         }
@@ -196,7 +196,7 @@ fn frames_queued_in_a_pause_do_not_shorten_the_window_after_a_restart() {
         let mut world = World::with_players(SETTINGS.with_tick_hz(30), config);
         world.run_for_ms(1500);
         let mut world = run_return_before_restart(world, 5000, 4000, node_index);
-        assert_eq!(reconnect_after(&mut world, 19_350), SessionState::Playing, "node {node_index}");
+        assert_eq!(reconnect_after(&mut world, 19_950), SessionState::Playing, "node {node_index}");
     }
 }
 
@@ -215,15 +215,13 @@ fn replica_that_learns_of_a_recovery_late_reports_the_true_age_of_a_return() {
         let is_too_early =
             |delay_ms: &u64| run_without_node(*delay_ms, 3000).players[1].stats.first_receipt_us.is_none();
         let delay_ms = Vec::from_iter(0..255).partition_point(is_too_early) as u64;
-        for (absence_ms, expected_state) in [(19_400, SessionState::Playing), (21_000, SEAT_EXPIRED)] {
+        for (absence_ms, expected_state) in [(20_000, SessionState::Playing), (20_500, SEAT_EXPIRED)] {
             let mut world = run_without_node(delay_ms, 10_000);
             assert!(world.players[1].stats.first_receipt_us.is_some(), "no recovery without node {node_index}");
             world.is_running[node_index] = true;
-            assert_eq!(
-                reconnect_after(&mut world, absence_ms - 10_050 - delay_ms),
-                expected_state,
-                "node {node_index}"
-            );
+            // The window stands still until the room resumes.
+            let elapsed_ms = (world.now_us - world.players[1].stats.first_receipt_us.unwrap()) / 1000;
+            assert_eq!(reconnect_after(&mut world, absence_ms - elapsed_ms), expected_state, "node {node_index}");
         }
     }
 }
@@ -236,7 +234,7 @@ fn brief_return_to_a_restarted_replica_restarts_the_window() {
             world.run_for_ms(delay_ms);
         };
         let reached_nodes = std::array::from_fn(|index| index == node_index);
-        assert_eq!(run_brief_return(World::start_match(), reached_nodes, 19_200, restart), SessionState::Playing);
+        assert_eq!(run_brief_return(World::start_match(), reached_nodes, 20_000, restart), SessionState::Playing);
         assert_eq!(run_brief_return(World::start_match(), reached_nodes, 21_000, restart), SEAT_EXPIRED);
     }
 }
@@ -244,7 +242,7 @@ fn brief_return_to_a_restarted_replica_restarts_the_window() {
 #[test]
 fn datagrams_that_waited_in_a_stopped_server_do_not_restart_the_window() {
     for is_relayed in [false, true] {
-        for (absence_ms, expected_state) in [(19_400, SessionState::Playing), (21_000, SEAT_EXPIRED)] {
+        for (absence_ms, expected_state) in [(20_000, SessionState::Playing), (21_000, SEAT_EXPIRED)] {
             let mut world = World::start_match();
             let node_index = (world.get_leader() + usize::from(is_relayed)) % 3;
             world.players[0].uplink.is_blocked = std::array::from_fn(|index| index != node_index);
@@ -270,7 +268,7 @@ fn clock_jump_after_a_return_in_a_pause_does_not_shorten_the_window() {
         // The players' clocks do not follow this step.
         world.now_us += 4_000_000;
         world.is_running = [true; 3];
-        assert_eq!(reconnect_after(&mut world, 19_350), SessionState::Playing, "node {node_index}");
+        assert_eq!(reconnect_after(&mut world, 19_950), SessionState::Playing, "node {node_index}");
     }
 }
 
@@ -278,7 +276,7 @@ fn clock_jump_after_a_return_in_a_pause_does_not_shorten_the_window() {
 fn frames_that_another_player_queued_in_a_power_loss_do_not_shorten_the_window() {
     // The nodes that restart again once the queued frames are confirmed, counted from the leader.
     for (tick_hz, second_restart_count) in [(10, 0), (10, 3), (2, 1), (2, 3)] {
-        for (absence_ms, is_seated) in [(19_000, true), (24_000, false)] {
+        for (absence_ms, is_seated) in [(20_000, true), (24_000, false)] {
             let config = SessionConfig { prediction_window_frames: 10 * tick_hz, ..SessionConfig::default() };
             let mut world = World::with_room(SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000), Vec::new());
             world.add_player(&world.get_token(0), config);
@@ -306,7 +304,7 @@ fn frames_that_another_player_queued_in_a_power_loss_do_not_shorten_the_window()
 #[test]
 fn window_has_the_same_limits_at_every_tick_rate() {
     for (tick_hz, phase_ms) in [(1, 0), (1, 300), (1, 600), (3, 0), (120, 0)] {
-        for (absence_ms, is_seated) in [(19_400, true), (21_000, false)] {
+        for (absence_ms, is_seated) in [(20_000, true), (21_000, false)] {
             let settings = SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000);
             let mut world = World::with_players(settings, SessionConfig::default());
             world.run_for_ms(3000 + phase_ms);
@@ -321,7 +319,7 @@ fn window_has_the_same_limits_at_every_tick_rate() {
 fn relaunch_in_time_keeps_its_seat_through_a_slow_handshake() {
     let mut world = World::start_match();
     world.players[0].execution = Execution::Stalled;
-    world.run_for_ms(19_450);
+    world.run_for_ms(20_000);
     world.players[0] = Player::new(0, &world.get_token(0), SessionConfig::default(), None, world.now_us);
     world.players[0].downlink.hold_until_us = world.now_us + 2_000_000;
     world.run_for_ms(3000);
@@ -366,7 +364,7 @@ fn seat_outlasts_a_backlog_on_the_leaders_client_socket() {
 
 #[test]
 fn pause_of_the_room_does_not_count_toward_the_window() {
-    run_absence(19_000, pause_majority_for_10_s).players[0].assert_plays_cleanly(60);
+    run_absence(20_000, pause_majority_for_10_s).players[0].assert_plays_cleanly(60);
     assert_eq!(run_absence(21_500, pause_majority_for_10_s).players[0].session.get_state(), SEAT_EXPIRED);
 }
 
@@ -577,7 +575,7 @@ fn a_stall_does_not_prolong_a_join_timeout_that_starts_after_it() {
 
 #[test]
 fn frames_that_follow_a_clock_jump_do_not_shorten_the_window() {
-    for (absence_ms, is_seated) in [(19_000, true), (21_000, false)] {
+    for (absence_ms, is_seated) in [(20_000, true), (21_000, false)] {
         let config = SessionConfig { prediction_window_frames: 60, ..SessionConfig::default() };
         let mut world = World::with_players(SETTINGS.with_tick_hz(2).with_frame_limit(10_000), config);
         world.run_for_ms(3000);
@@ -591,9 +589,9 @@ fn frames_that_follow_a_clock_jump_do_not_shorten_the_window() {
 fn frame_burst_does_not_shorten_the_window_after_the_end_or_a_failover() {
     for has_clock_jump in [false, true] {
         for (frame_limit, has_failover, absence_ms, expected_state) in [
-            (150, false, 19_400, SessionState::Ended),
+            (150, false, 20_000, SessionState::Ended),
             (150, false, 21_000, SessionState::Failed(SessionError::Refused(Refusal::RoomEnded))),
-            (10_000, true, 19_400, SessionState::Playing),
+            (10_000, true, 20_000, SessionState::Playing),
             (10_000, true, 21_000, SEAT_EXPIRED),
         ] {
             let config = SessionConfig { prediction_window_frames: 100, ..SessionConfig::default() };

@@ -18,7 +18,7 @@ fn contact_after_the_last_frame_counts_on_every_replica() {
     world.players[0].downlink.is_blocked = [true; 3];
     world.run_for_ms(1200);
     world.players[0].set_link_up(false);
-    world.run_for_ms(19_400);
+    world.run_for_ms(20_000);
     world.is_running[leader] = false;
     world.players[0].set_link_up(true);
     world.run_for_ms(2000);
@@ -37,7 +37,7 @@ fn contact_with_a_follower_counts_if_the_log_still_shows_the_player_as_present()
     world.players[relaunched].downlink.is_blocked = [true; 3];
     world.run_for_ms(50);
     world.players[relaunched].set_link_up(false);
-    world.run_for_ms(19_150);
+    world.run_for_ms(20_000);
     world.players[relaunched].set_link_up(true);
     world.run_for_ms(4000);
     assert_eq!(world.players[relaunched].session.get_state(), SessionState::Playing);

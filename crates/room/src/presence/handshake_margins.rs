@@ -7,29 +7,34 @@
 use framelog_protocol::{History, MAX_SEAT_COUNT, SeatSet};
 use framelog_replication::Replica;
 
-use super::{MAX_EXCESS_US, REDIRECT_ALLOWANCE_US, is_absent};
+use super::{EXPIRY_MARGIN_US, MAX_EXCESS_US, REDIRECT_ALLOWANCE_US, is_absent};
 use crate::Host;
 use crate::message::RoomMessage;
 
-/// A browser's attempts are further apart than `MAX_SHORTFALL_US`, by up to this much.
-const ATTEMPT_MARGIN_US: u64 = 300_000;
+/// A browser's attempts are up to this far apart.
+const ATTEMPT_MARGIN_US: u64 = 700_000;
 const MAX_HANDSHAKE_COUNT: u64 = 3;
-/// A probe needs one handshake less, and must be refused if it starts `MAX_EXCESS_US` after the window.
+/// A return can need one handshake less, and must be refused if it starts this long after the window.
+const MAX_ATTEMPT_DELAY_US: u64 = 900_000;
 const MAX_ROUND_TRIP_US: u64 = 650_000;
-const _: () = assert!(ATTEMPT_MARGIN_US + MAX_ROUND_TRIP_US < MAX_EXCESS_US);
+/// The time after the window that every browser has.
+const MIN_ALLOWANCE_US: u64 = EXPIRY_MARGIN_US + REDIRECT_ALLOWANCE_US;
+const _: () = assert!(MAX_ROUND_TRIP_US < MAX_ATTEMPT_DELAY_US && MAX_ATTEMPT_DELAY_US < MAX_EXCESS_US);
 
 /// The allowance of each seat in milliseconds, or 0 unless its player is known to use a browser.
 #[derive(Debug, Default)]
 pub(crate) struct HandshakeMargins([u16; MAX_SEAT_COUNT]);
 
 fn calculate_margin_ms(round_trip_us: u64) -> u16 {
-    let allowance_us = ATTEMPT_MARGIN_US + MAX_HANDSHAKE_COUNT * round_trip_us.min(MAX_ROUND_TRIP_US);
-    (allowance_us.max(REDIRECT_ALLOWANCE_US) / 1000) as u16
+    let round_trip_us = round_trip_us.min(MAX_ROUND_TRIP_US);
+    let allowance_us =
+        ATTEMPT_MARGIN_US.min(MAX_ATTEMPT_DELAY_US - round_trip_us) + MAX_HANDSHAKE_COUNT * round_trip_us;
+    (allowance_us.max(MIN_ALLOWANCE_US) / 1000) as u16
 }
 
 /// Returns by how much the allowance for handshakes of `round_trip_ms` exceeds the one that every browser has.
 pub(super) fn calculate_extension_us(round_trip_ms: u16) -> u64 {
-    u64::from(calculate_margin_ms(u64::from(round_trip_ms) * 1000)) * 1000 - REDIRECT_ALLOWANCE_US
+    u64::from(calculate_margin_ms(u64::from(round_trip_ms) * 1000)) * 1000 - MIN_ALLOWANCE_US
 }
 
 impl HandshakeMargins {
@@ -43,7 +48,7 @@ impl HandshakeMargins {
 
     /// Like [`calculate_extension_us`], at the latest round trip of `seats`.
     pub fn get_extension_us(&self, seats: SeatSet) -> u64 {
-        (u64::from(self.get_margin_ms(seats)) * 1000).saturating_sub(REDIRECT_ALLOWANCE_US)
+        (u64::from(self.get_margin_ms(seats)) * 1000).saturating_sub(MIN_ALLOWANCE_US)
     }
 
     pub fn set_margin_ms(&mut self, seats: SeatSet, margin_ms: u16) {

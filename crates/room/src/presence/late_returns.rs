@@ -32,7 +32,7 @@ impl Presence {
         };
         if history.has_all_frames() {
             // Afterwards the session is refused.
-            let end_us = player.get_window().end_us;
+            let end_us = player.get_final_end_us();
             return (end_us + extension_us..end_us + seat_extension_us).contains(&time_us);
         }
         // A follower commits a frame later than its leader, and room time stops in a pause.

@@ -3,13 +3,14 @@ use framelog_protocol::{End, EndReason, SessionId};
 use super::*;
 use crate::test_support::*;
 
-const WINDOW_US: u64 = SETTINGS.reconnect_window_ms as u64 * 1000;
+/// The window and its margin.
+const WINDOW_US: u64 = SETTINGS.reconnect_window_ms as u64 * 1000 + EXPIRY_MARGIN_US;
 
 const SEATS: SeatSet = SeatSet(1);
 /// When the newest frame was committed.
 const FRAME_US: u64 = 15 * SECOND_US;
 /// What the log alone leaves of the window: the first absent frame stands for the presence timeout.
-const LOGGED_REMAINDER_US: u64 = 5 * SECOND_US + TICK_US - 250_000;
+const LOGGED_REMAINDER_US: u64 = 5 * SECOND_US + TICK_US - 250_000 + EXPIRY_MARGIN_US;
 
 /// A replica whose log shows seat 0 as absent for 15 s.
 struct Fixture {
@@ -68,7 +69,7 @@ fn pause_does_not_shorten_the_logged_window_and_any_backlog_postpones_it() {
 fn queued_datagram_counts_from_the_start_of_the_stall() {
     let mut fixture = Fixture::new();
     fixture.handle_contact(FRAME_US, 2 * SECOND_US);
-    assert_eq!(fixture.get_remainder_us(FRAME_US, 0), 18 * SECOND_US + QUEUE_MARGIN_US);
+    assert_eq!(fixture.get_remainder_us(FRAME_US, 0), WINDOW_US - 2 * SECOND_US + QUEUE_MARGIN_US);
 }
 
 #[test]
@@ -115,8 +116,8 @@ fn ended_room_serves_and_awaits_a_player_until_its_window_passes_or_it_has_finis
     assert_is_served(&fixture, FRAME_US + LOGGED_REMAINDER_US - 1, true);
     assert_is_served(&fixture, FRAME_US + LOGGED_REMAINDER_US, false);
     fixture.handle_contact(19 * SECOND_US, 0);
-    assert_is_served(&fixture, 39 * SECOND_US - 1, true);
-    assert_is_served(&fixture, 39 * SECOND_US, false);
+    assert_is_served(&fixture, 19 * SECOND_US + WINDOW_US - 1, true);
+    assert_is_served(&fixture, 19 * SECOND_US + WINDOW_US, false);
     fixture.presence.mark_finished(SEATS, 0);
     assert_is_served(&fixture, 20 * SECOND_US, false);
 }
@@ -148,7 +149,7 @@ fn stopped_clock_does_not_extend_the_window_of_a_brief_return() {
     };
     receiver.presence.handle_report(FRAME_US + stop_us, report, &receiver.committed);
     let remainder_us = receiver.get_remainder_us(FRAME_US + stop_us, 0);
-    assert!(remainder_us < WINDOW_US - stop_us + MAX_EXCESS_US, "a stopped clock extends the window");
+    assert!(remainder_us < WINDOW_US - stop_us + MAX_ALLOWANCE_US, "a stopped clock extends the window");
 }
 
 #[test]

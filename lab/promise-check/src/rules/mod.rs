@@ -11,7 +11,7 @@ use crate::record::{
 };
 
 const MAX_STALL_MS: u64 = 300;
-const MAX_SEATED_ABSENCE_MS: u64 = 19_500;
+const MAX_SEATED_ABSENCE_MS: u64 = 20_000;
 const MIN_REFUSED_ABSENCE_MS: u64 = 21_000;
 const MAX_CREATION_MS: u64 = 1000;
 const MAX_RESPONSE_MS: u64 = 5000;

@@ -106,7 +106,7 @@ fn planted_history_violations_are_found() {
 #[test]
 fn planted_seat_and_progress_violations_are_found() {
     assert_violation("P5", "SeatExpired", |room, _| {
-        (room.clients[0].absence_ms, room.clients[0].outcome) = (Some(0..19_500), Outcome::SeatExpired);
+        (room.clients[0].absence_ms, room.clients[0].outcome) = (Some(0..20_000), Outcome::SeatExpired);
     });
     assert_violation("P7", "Ended", |room, _| room.clients[0].absence_ms = Some(0..21_000));
     assert_violation("P9", "stalled", |room, _| delay_receipts(room, 290));

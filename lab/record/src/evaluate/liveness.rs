@@ -11,7 +11,7 @@ use crate::violation::Violations;
 use crate::{AbsenceKind, CreationReply, Expectation, RefusalReason, Role, Timeline};
 
 /// After a silence up to this long a client must get its seat back.
-const MUST_ACCEPT_US: u64 = 19_500_000;
+const MUST_ACCEPT_US: u64 = 20_000_000;
 /// After a silence at least this long a client must be refused.
 const MUST_REFUSE_US: u64 = 21_000_000;
 /// A failover may stop the reconnect timer for as long as it may stall the room.

@@ -241,8 +241,8 @@ fn frames_from_an_unknown_address_cannot_be_checked_and_fail_the_run() {
 
 #[test]
 fn a_return_within_the_reconnect_window_must_be_accepted() {
-    assert_clean(&create_run_with_absence(19_400));
-    assert_violation(&create_run_with_lost_seat(19_400, EXPIRY), SeatViolations, "longest silence was 19.410 s");
+    assert_clean(&create_run_with_absence(19_900));
+    assert_violation(&create_run_with_lost_seat(19_900, EXPIRY), SeatViolations, "longest silence was 19.910 s");
 }
 
 #[test]
@@ -251,7 +251,7 @@ fn an_absence_that_overlaps_a_downlink_outage_counts_as_a_whole() {
     run.rooms[0].add_step(26 * SECOND_US, 3, EXPIRY.unwrap());
     assert_violation(&run, SeatViolations, "longest silence was 15.010 s");
     run.rooms[0].add_step(18 * SECOND_US, 3, ClientEvent::AbsenceStarted { kind: AbsenceKind::DownlinkDown });
-    run.rooms[0].add_step(25 * SECOND_US, 3, ClientEvent::AbsenceEnded);
+    run.rooms[0].add_step(25_500_000, 3, ClientEvent::AbsenceEnded);
     assert_clean(&run);
 }
 
@@ -313,7 +313,7 @@ fn a_silence_lasts_until_a_stalled_load_generator_delivers_the_packet() {
 
 #[test]
 fn either_answer_is_valid_near_the_boundary() {
-    for absence_ms in [19_600, 20_900] {
+    for absence_ms in [20_100, 20_900] {
         assert_clean(&create_run_with_absence(absence_ms));
         assert_clean(&create_run_with_lost_seat(absence_ms, EXPIRY));
         assert_violation(&create_run_with_lost_seat(absence_ms, None), SeatViolations, "got no refusal");
@@ -371,7 +371,7 @@ fn a_first_join_is_refused_only_if_the_match_can_have_ended_before_its_tokens_ca
 
 #[test]
 fn an_excuse_for_a_refusal_expires_once_the_player_plays_again() {
-    let mut runs = [create_run(), create_run(), create_run_with_absence(19_700)];
+    let mut runs = [create_run(), create_run(), create_run_with_absence(20_200)];
     runs[0].add_fault(Expectation::Abort, 4 * SECOND_US..5 * SECOND_US);
     let duplicate = runs[1].rooms[0].add_client(Role::Duplicate { seat: 3 });
     runs[1].rooms[0].add_step(5 * SECOND_US, duplicate, ClientEvent::Quit);

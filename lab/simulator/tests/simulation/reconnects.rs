@@ -26,7 +26,7 @@ fn a_return_in_time_is_accepted_under_any_fault() {
     ] {
         let mut scenario = create_scenario(3, 27, &format!("{{ {fields} }}"));
         scenario.profiles.get_mut("probe").unwrap().base_rtt_ms = 300.0.into();
-        add_outage(&mut scenario, 0.6, (19.0, 19.4));
+        add_outage(&mut scenario, 0.6, (19.0, 20.0));
         if fields.contains("power_loss") {
             // The recovery waits for the absent players, who return 11.4 s later.
             scenario.pass.gate.insert("resume_max_ms".into(), 14_000.0);

@@ -12,7 +12,7 @@ use super::*;
 #[test]
 fn failovers_do_not_extend_the_window_at_any_tick_rate() {
     for (tick_hz, failover_ms) in [(1, 700), (1, 2400), (2, 1200), (10, 380), (60, 380)] {
-        for (absence_ms, is_seated) in [(19_400, true), (21_000, false)] {
+        for (absence_ms, is_seated) in [(20_000, true), (21_000, false)] {
             let settings = SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000);
             let mut world = World::with_players(settings, SessionConfig::default());
             world.run_for_ms(3000);
@@ -36,7 +36,7 @@ fn failover_does_not_shorten_the_window_of_a_slow_room() {
             world.players[0].set_link_up(false);
             world.run_for_ms(failover_ms);
             stop_leader(&mut world);
-            assert_ne!(reconnect_after(&mut world, 19_400 - failover_ms), SEAT_EXPIRED, "{phase_ms}, {failover_ms}");
+            assert_ne!(reconnect_after(&mut world, 20_000 - failover_ms), SEAT_EXPIRED, "{phase_ms}, {failover_ms}");
         }
     }
 }
@@ -44,7 +44,7 @@ fn failover_does_not_shorten_the_window_of_a_slow_room() {
 #[test]
 fn restart_of_all_servers_keeps_the_window_of_a_slow_room() {
     for (tick_hz, is_leader_lost) in [(1, false), (1, true), (2, false), (2, true)] {
-        let cases = [100, 400, 700, 950].map(|phase_ms| [(phase_ms, 4400, true), (phase_ms, 6200, false)]);
+        let cases = [100, 400, 700, 950].map(|phase_ms| [(phase_ms, 5000, true), (phase_ms, 6200, false)]);
         for (phase_ms, absence_ms, is_seated) in cases.into_iter().flatten() {
             let settings = SETTINGS.with_tick_hz(tick_hz).with_reconnect_window_ms(5000).with_frame_limit(10_000);
             let mut world = World::with_players(settings, SessionConfig::default());
@@ -72,7 +72,7 @@ fn backfilled_seat_has_the_whole_window_at_any_tick_rate() {
     for (tick_hz, phase_ms, has_failover) in
         [(1, 0, false), (1, 500, true), (1, 800, false), (2, 0, true), (60, 0, false)]
     {
-        for (delay_ms, is_seated) in [(19_400, true), (21_000, false)] {
+        for (delay_ms, is_seated) in [(20_000, true), (21_000, false)] {
             let settings = SETTINGS.with_tick_hz(tick_hz).with_features([Feature::Backfill].into());
             let mut world = World::with_players(settings.with_frame_limit(10_000), SessionConfig::default());
             let room_id = world.get_room().room_id;
@@ -196,7 +196,7 @@ fn finish_browser_outage(
 }
 
 #[test]
-fn a_browser_on_a_slow_link_keeps_its_seat_through_an_outage_of_19_4_s() {
+fn a_browser_on_a_slow_link_keeps_its_seat_through_an_outage_of_20_s() {
     let restart_nodes = |world: &mut World| {
         for index in 0..3 {
             world.restart_node(index);
@@ -205,16 +205,16 @@ fn a_browser_on_a_slow_link_keeps_its_seat_through_an_outage_of_19_4_s() {
     };
     for inject_fault in [|_: &mut World| {}, stop_leader, restart_nodes] {
         for round_trip_ms in [400, 600] {
-            // A browser's attempts are up to 650 ms apart. TCP and TLS take two round trips, and a WebSocket a third.
-            assert_eq!(reconnect_browser((round_trip_ms, 19_400 + 650, 3), inject_fault), SessionState::Playing);
+            // A browser's probes are 250 ms apart. TCP and TLS take two round trips, and a WebSocket a third.
+            assert_eq!(reconnect_browser((round_trip_ms, 20_000 + 250, 3), inject_fault), SessionState::Playing);
             assert_eq!(reconnect_browser((round_trip_ms, 21_000, 2), inject_fault), SEAT_EXPIRED);
         }
     }
 }
 
 #[test]
-fn a_browser_on_a_slow_link_gets_the_frames_of_an_ended_match_after_an_outage_of_19_4_s() {
-    assert_eq!(reconnect_browser((400, 19_400 + 650, 3), end_room), SessionState::Ended);
+fn a_browser_on_a_slow_link_gets_the_frames_of_an_ended_match_after_an_outage_of_20_s() {
+    assert_eq!(reconnect_browser((400, 20_000 + 250, 3), end_room), SessionState::Ended);
     let refusal = SessionState::Failed(SessionError::Refused(Refusal::RoomEnded));
     assert_eq!(reconnect_browser((400, 21_000, 2), end_room), refusal);
 }
@@ -238,7 +238,7 @@ fn reconnect_with_fast_clock(absence_ms: u64, fault_ms: u64, inject_fault: fn(&m
 fn fast_clock_of_the_leader_does_not_shorten_the_window() {
     for inject_fault in [|_: &mut World| {}, stop_leader] {
         for fault_ms in [6000, 17_000] {
-            assert_ne!(reconnect_with_fast_clock(19_400, fault_ms, inject_fault), SEAT_EXPIRED, "{fault_ms} ms");
+            assert_ne!(reconnect_with_fast_clock(20_000, fault_ms, inject_fault), SEAT_EXPIRED, "{fault_ms} ms");
             assert_eq!(reconnect_with_fast_clock(21_000, fault_ms, inject_fault), SEAT_EXPIRED, "{fault_ms} ms");
         }
     }
@@ -246,7 +246,7 @@ fn fast_clock_of_the_leader_does_not_shorten_the_window() {
 
 #[test]
 fn drift_of_successive_leaders_adds_up() {
-    for (absence_ms, is_seated) in [(19_400, true), (21_000, false)] {
+    for (absence_ms, is_seated) in [(20_000, true), (21_000, false)] {
         let mut world = World::start_match();
         let first_leader = world.get_leader();
         world.clock_drift_percent[first_leader] = 15;
@@ -279,7 +279,7 @@ fn disconnect_with_queued_inputs(settings: RoomSettings) -> World {
 fn inputs_that_were_queued_in_a_pause_do_not_extend_the_window() {
     for inject_fault in [|_: &mut World| {}, stop_leader, end_room] {
         for fault_ms in [2000, 9000] {
-            for (absence_ms, is_seated) in [(19_400, true), (21_000, false), (22_000, false)] {
+            for (absence_ms, is_seated) in [(20_000, true), (21_000, false), (22_000, false)] {
                 let mut world = disconnect_with_queued_inputs(SETTINGS);
                 let return_us = world.now_us + absence_ms * 1000;
                 world.run_for_ms(fault_ms);
@@ -301,7 +301,7 @@ fn seat_expires_while_its_queued_inputs_are_played() {
 
 #[test]
 fn inputs_that_were_sent_ahead_do_not_extend_the_window() {
-    for (absence_ms, is_seated) in [(19_400, true), (21_000, false)] {
+    for (absence_ms, is_seated) in [(20_000, true), (21_000, false)] {
         let config = SessionConfig { input_delay_frames: 30, ..SessionConfig::default() };
         let mut world = World::with_players(SETTINGS.with_tick_hz(10), config);
         world.run_for_ms(6000);
@@ -314,7 +314,7 @@ fn inputs_that_were_sent_ahead_do_not_extend_the_window() {
 fn fast_clock_does_not_shorten_the_window_after_the_end() {
     let refusal = SessionState::Failed(SessionError::Refused(Refusal::RoomEnded));
     for fault_ms in [200, 2000, 6000, 17_000] {
-        assert_eq!(reconnect_with_fast_clock(19_400, fault_ms, end_room), SessionState::Ended, "{fault_ms} ms");
+        assert_eq!(reconnect_with_fast_clock(20_000, fault_ms, end_room), SessionState::Ended, "{fault_ms} ms");
         assert_eq!(reconnect_with_fast_clock(21_000, fault_ms, end_room), refusal, "{fault_ms} ms");
     }
 }
@@ -322,7 +322,7 @@ fn fast_clock_does_not_shorten_the_window_after_the_end() {
 #[test]
 fn fast_clock_of_a_follower_does_not_shorten_the_window_after_the_end() {
     let refusal = SessionState::Failed(SessionError::Refused(Refusal::RoomEnded));
-    for (absence_ms, expected_state) in [(19_400, SessionState::Ended), (21_000, refusal)] {
+    for (absence_ms, expected_state) in [(20_000, SessionState::Ended), (21_000, refusal)] {
         let mut world = World::start_match();
         let follower = (world.get_leader() + 1) % 3;
         world.clock_drift_percent[follower] = 10;
@@ -342,10 +342,10 @@ fn fast_clock_of_a_follower_does_not_shorten_the_window_after_the_end() {
 fn a_browser_that_needs_no_handshake_is_refused_after_21_s() {
     for round_trip_ms in [400, 600] {
         for inject_fault in [|_: &mut World| {}, stop_leader] {
-            assert_eq!(reconnect_browser((round_trip_ms, 19_400, 0), inject_fault), SessionState::Playing);
+            assert_eq!(reconnect_browser((round_trip_ms, 20_000, 0), inject_fault), SessionState::Playing);
             assert_eq!(reconnect_browser((round_trip_ms, 21_000, 0), inject_fault), SEAT_EXPIRED);
         }
-        assert_eq!(reconnect_browser((round_trip_ms, 19_400, 0), end_room), SessionState::Ended);
+        assert_eq!(reconnect_browser((round_trip_ms, 20_000, 0), end_room), SessionState::Ended);
         let refusal = SessionState::Failed(SessionError::Refused(Refusal::RoomEnded));
         assert_eq!(reconnect_browser((round_trip_ms, 21_000, 0), end_room), refusal);
     }
@@ -354,7 +354,7 @@ fn a_browser_that_needs_no_handshake_is_refused_after_21_s() {
 #[test]
 fn a_browser_that_returns_on_a_faster_network_is_refused_after_21_s() {
     for tick_hz in [1, 10, 60] {
-        for (attempt_ms, is_seated) in [(19_400 + 650, true), (21_000, false)] {
+        for (attempt_ms, is_seated) in [(20_000 + 250, true), (21_000, false)] {
             let world = disconnect_browser(SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000), 600);
             let state = finish_browser_outage(world, (20, attempt_ms, 3), |_| {});
             assert_eq!(state != SEAT_EXPIRED, is_seated, "{tick_hz} Hz, {attempt_ms} ms");
@@ -364,7 +364,7 @@ fn a_browser_that_returns_on_a_faster_network_is_refused_after_21_s() {
 
 #[test]
 fn the_hello_in_a_probe_counts_from_when_it_was_sealed() {
-    for (attempt_ms, handshakes_ms, is_seated) in [(19_400 + 250, 1200, true), (21_000, 600, false), (21_000, 0, false)]
+    for (attempt_ms, handshakes_ms, is_seated) in [(20_000 + 250, 1200, true), (21_000, 600, false), (21_000, 0, false)]
     {
         let mut world = disconnect_browser(SETTINGS, 600);
         world.run_for_ms(attempt_ms);
@@ -383,7 +383,7 @@ fn the_hello_in_a_probe_counts_from_when_it_was_sealed() {
 
 #[test]
 fn launch_after_100_others_has_the_whole_window() {
-    for (absence_ms, expected_state) in [(19_400, SessionState::Playing), (21_000, SEAT_EXPIRED)] {
+    for (absence_ms, expected_state) in [(20_000, SessionState::Playing), (21_000, SEAT_EXPIRED)] {
         let mut world = World::start_match();
         for _ in 0..100 {
             world.add_player(&world.get_token(0), SessionConfig::default());
@@ -436,12 +436,65 @@ fn failovers_and_pauses_do_not_shorten_the_window_of_a_slow_room() {
 }
 
 #[test]
-#[should_panic(expected = "a return after 20 s has lost its seat")]
-fn known_issue_return_at_the_end_of_the_window_loses_the_seat() {
-    for phase_ms in [0, 4, 8, 12] {
-        let mut world = World::start_match();
-        world.run_for_ms(phase_ms);
-        world.players[0].set_link_up(false);
-        assert_ne!(reconnect_after(&mut world, 20_000), SEAT_EXPIRED, "a return after 20 s has lost its seat");
+fn return_at_the_end_of_the_window_keeps_the_seat() {
+    for tick_hz in [2, 3, 5, 10, 30, 60, 120] {
+        for phase_ms in [0, 8, 260] {
+            // The log dates a contact up to a tick too late.
+            for (absence_ms, is_seated) in [(20_000, true), (20_450 + 1000 / u64::from(tick_hz), false)] {
+                let settings = SETTINGS.with_tick_hz(tick_hz).with_frame_limit(10_000);
+                let mut world = World::with_players(settings, SessionConfig::default());
+                world.run_for_ms(3000 + phase_ms);
+                world.players[0].set_link_up(false);
+                let state = reconnect_after(&mut world, absence_ms);
+                assert_eq!(state != SEAT_EXPIRED, is_seated, "{tick_hz} Hz, phase {phase_ms} ms, {absence_ms} ms");
+            }
+        }
+    }
+}
+
+/// Returns whether player 0 is seated after `absence_ms` at a random tick rate. From 1 s before that absence until its
+/// end, one node at a time is killed, suspended or cut off. With `has_full_stops`, all nodes also restart at once.
+fn is_seated_after_random_faults(seed: u64, absence_ms: u64, has_full_stops: bool) -> bool {
+    let mut rng = SmallRng::seed_from_u64(seed);
+    let tick_hz = [1, 2, 3, 5, 7, 10, 20, 30, 60, 120][seed as usize % 10];
+    let max_wait_ms = [20, 100, 200][rng.random_range(0..3)];
+    let settings = SETTINGS.with_tick_hz(tick_hz).with_max_wait_ms(max_wait_ms).with_frame_limit(10_000);
+    let mut world = World::with_players(settings, SessionConfig::default());
+    world.players.iter_mut().for_each(|player| player.set_rtt_ms(rng.random_range(1..200)));
+    world.run_for_ms(rng.random_range(4000..5000));
+    let (mut faulty_index, mut next_fault_ms) = (None::<usize>, rng.random_range(0..2000));
+    for time_ms in 0..1000 + absence_ms {
+        if time_ms == 1000 {
+            world.players[0].set_link_up(false);
+        }
+        if time_ms == next_fault_ms {
+            if let Some(index) = faulty_index.take() {
+                (world.is_suspended, world.has_peer_link) = ([false; 3], [true; 3]);
+                if !world.is_running[index] {
+                    world.start_nodes([index], Restart::Process);
+                }
+                next_fault_ms += rng.random_range(2000..6000);
+            } else {
+                let index = world.find_leading_node().filter(|_| rng.random()).unwrap_or(rng.random_range(0..3));
+                match rng.random_range(0..3 + u32::from(has_full_stops)) {
+                    0 => world.is_running[index] = false,
+                    1 => world.is_suspended[index] = true,
+                    2 => world.has_peer_link[index] = false,
+                    _ => world.start_nodes(0..3, Restart::Process),
+                }
+                faulty_index = Some(index);
+                next_fault_ms += rng.random_range(50..2500);
+            }
+        }
+        world.run_for_ms(1);
+    }
+    reconnect_after(&mut world, 0) != SEAT_EXPIRED
+}
+
+#[test]
+fn window_keeps_both_limits_under_random_faults() {
+    for seed in (0..20).chain([21, 181]) {
+        assert!(is_seated_after_random_faults(seed, 20_000, seed >= 10), "seed {seed}: refused after 20 s");
+        assert!(!is_seated_after_random_faults(seed, 21_000, false), "seed {seed}: seated after 21 s");
     }
 }
