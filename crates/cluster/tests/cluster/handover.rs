@@ -43,9 +43,18 @@ fn new_owners_deny_nothing_for_as_long_as_publications_are_outstanding() {
         count_unavailable_answers(&mut network, index, &room_ids);
         network.run_for_ms(5000);
     }
-    assert!(count_unavailable_answers(&mut network, 8, &room_ids) > 0, "the publications were not held back");
+    count_unavailable_answers(&mut network, 8, &room_ids);
+    let count_new_records = |network: &Network| {
+        network.get_metrics()[3..].iter().map(|metrics| metrics.directory_record_count).sum::<usize>()
+    };
+    let early_count = count_new_records(&network);
     network.nodes.iter_mut().for_each(|node| node.max_message_bytes = usize::MAX);
     network.run_for_ms(20_000);
+    let final_count = count_new_records(&network);
+    assert!(
+        10 * early_count < 9 * final_count,
+        "the publications were not held back: {early_count} of {final_count} records"
+    );
     assert_eq!(count_unavailable_answers(&mut network, 9, &room_ids), 0);
     assert_eq!(network.call_api(10, ApiRequest::InspectRoom { room_id: RoomId(7) }), NOT_FOUND);
 }
