@@ -63,6 +63,7 @@ pub(crate) enum CopysetMessage {
         copysets: Vec<(u64, bool)>,
         is_address_unproven: bool,
         lacks_cpu_time: bool,
+        is_cpu_busy: bool,
         /// The sender reports every `SLOW_REPORT_INTERVAL_US`.
         is_slow: bool,
     },
@@ -217,8 +218,15 @@ impl Copysets {
                     context.send_message(sender, Message::Copyset(reply));
                 }
             }
-            CopysetMessage::Report { load: sender_load, copysets, is_address_unproven, lacks_cpu_time, is_slow } => {
-                let sender_load = NodeLoad { is_address_unproven, lacks_cpu_time, ..sender_load };
+            CopysetMessage::Report {
+                load: sender_load,
+                copysets,
+                is_address_unproven,
+                lacks_cpu_time,
+                is_cpu_busy,
+                is_slow,
+            } => {
+                let sender_load = NodeLoad { is_address_unproven, lacks_cpu_time, is_cpu_busy, ..sender_load };
                 self.admission.record_capacity(sender.id, sender_load.room_capacity);
                 let (now_us, mut recipients) = (context.now_us, Vec::new());
                 // The timeouts count from this time, so that they outlast two lost reports at either interval.
@@ -283,8 +291,10 @@ impl Copysets {
         for peer in peers {
             let shared = self.copysets.iter().filter(|copyset| copyset.peers.iter().any(|other| other.id == peer.id));
             let copysets = shared.map(|copyset| (copyset.id, copyset.is_connected(context.now_us))).collect();
-            let (NodeLoad { is_address_unproven, lacks_cpu_time, .. }, is_slow) = (load, self.is_reporting_slowly);
-            let report = CopysetMessage::Report { load, copysets, is_address_unproven, lacks_cpu_time, is_slow };
+            let (NodeLoad { is_address_unproven, lacks_cpu_time, is_cpu_busy, .. }, is_slow) =
+                (load, self.is_reporting_slowly);
+            let report =
+                CopysetMessage::Report { load, copysets, is_address_unproven, lacks_cpu_time, is_cpu_busy, is_slow };
             context.send_message(peer, Message::Copyset(report));
         }
     }

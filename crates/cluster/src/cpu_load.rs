@@ -10,13 +10,20 @@ const DATAGRAMS_PER_INPUT: f32 = 7.0 / 3.0;
 /// What an event loop measures about its datagrams.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct CpuLoad {
-    /// Zero until it is measured.
+    /// The mean of both directions. Zero until it is measured.
     pub datagram_cost_ns: f32,
     /// Received and sent.
     pub datagrams_per_s: f32,
 }
 
 impl CpuLoad {
+    /// A cost is zero until it is measured. Reading a datagram is cheaper than sending one, except with AF_XDP.
+    pub fn set_datagram_costs(&mut self, receive_cost_ns: f32, send_cost_ns: f32) {
+        let receive_cost_ns = if receive_cost_ns > 0.0 { receive_cost_ns } else { send_cost_ns };
+        // One of an input's datagrams is sent.
+        self.datagram_cost_ns = receive_cost_ns + (send_cost_ns - receive_cost_ns) / DATAGRAMS_PER_INPUT;
+    }
+
     /// Returns whether the loop would be saturated if it led running rooms of `led_cost`. Of that, `started_cost` was
     /// running a second or two ago, and counts with its measured datagrams if those are fewer than the estimate.
     pub(crate) fn is_saturated_by(&self, led_cost: u32, started_cost: u32) -> bool {

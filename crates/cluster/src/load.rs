@@ -10,6 +10,8 @@ use crate::CpuLoad;
 pub(crate) const STANDARD_ROOM_COST: u32 = 240;
 /// Every room takes an election in a failover and a membership change in a repair, however slowly it ticks.
 const MIN_ROOM_COST: u32 = STANDARD_ROOM_COST / 4;
+/// A client sends a datagram at least this often, however slowly its room ticks, and each is answered.
+const MIN_ROUNDS_PER_S: u32 = 20;
 /// Larger inputs cost more in the WAL, on the links and in repairs than their datagrams cost in CPU.
 const MAX_SMALL_INPUT_BYTES: u32 = 32;
 /// A replica stays in memory for a minute or more after the end. This many fit the memory that one unit of
@@ -25,6 +27,8 @@ const MAX_IDLE_ROOM_COUNT: u32 = 32;
 const MAX_IDLE_DATAGRAMS_PER_S: f32 = 40_000.0;
 /// A stalling loop that spends more of its time in turns has used up its CPU quota, or has no time to spare for stalls.
 const MAX_STALLING_UTILIZATION: f64 = 0.5;
+/// A loop that spends more of its time in turns or waiting for the CPU needs larger batches for further rooms.
+const MAX_SPARE_CPU_DEMAND: f64 = 0.8;
 /// The leader's share of a room's work. The two followers split the rest.
 pub(crate) const LEADER_WEIGHT: f32 = 0.8;
 pub(crate) const FOLLOWER_WEIGHT: f32 = (1.0 - LEADER_WEIGHT) / 2.0;
@@ -36,7 +40,7 @@ pub fn get_room_cost(settings: &RoomSettings) -> u32 {
         if settings.features.contains(Feature::Commands) { settings.seat_count as u32 + 1 } else { 0 };
     let bytes_per_s = inputs_per_s * settings.input_bytes as u32 + command_sender_count * COMMAND_BYTES_PER_S as u32;
     let byte_cost = bytes_per_s / MAX_SMALL_INPUT_BYTES;
-    inputs_per_s.max(byte_cost).max(MIN_ROOM_COST)
+    inputs_per_s.max(settings.seat_count as u32 * MIN_ROUNDS_PER_S).max(byte_cost).max(MIN_ROOM_COST)
 }
 
 /// Why a node is asked for another replica. A lower priority leaves the last of its capacity to the higher ones.
@@ -132,8 +136,12 @@ pub struct NodeReport {
     pub cpu_load: CpuLoad,
     /// The share of recent time that the event loop has spent in turns, including time without a CPU.
     pub loop_utilization: f64,
+    /// The same with the time by which its turns have started late.
+    pub cpu_demand: f64,
     /// The event loop has stalled repeatedly, and still does.
     pub is_stalling: bool,
+    /// The event loop runs too rarely for any match, however few it has.
+    pub is_starved: bool,
     pub is_slow: bool,
     pub max_lateness_us: u32,
     pub client_address_state: ClientAddressState,
@@ -151,10 +159,15 @@ impl NodeReport {
         let MeasuredLoad { ended_room_count, spectator_cost, started_cost, .. } = self.measured_load;
         let max_spectator_cost = load.room_capacity.saturating_mul(STANDARD_ROOM_COST) / SPECTATOR_BUDGET_DIVISOR;
         let spectator_cost = spectator_cost.min(max_spectator_cost);
+        let is_cpu_reserved = self.cpu_load.is_saturated_by(load.led_cost, started_cost);
+        let is_nearly_idle = self.measured_load.is_nearly_idle(self.cpu_load.datagrams_per_s);
         NodeLoad {
             ended_room_count,
             spectator_cost,
-            is_cpu_reserved: self.cpu_load.is_saturated_by(load.led_cost, started_cost),
+            is_cpu_reserved,
+            is_cpu_busy: is_cpu_reserved
+                || load.lacks_cpu_time
+                || self.cpu_demand > MAX_SPARE_CPU_DEMAND && !is_nearly_idle,
             is_slow: load.is_slow || self.is_slow || self.is_stalling,
             max_lateness_us: self.max_lateness_us,
             client_address_state: self.client_address_state,
@@ -198,6 +211,9 @@ pub struct NodeLoad {
     /// Its load has overloaded it, so it accepts no rooms. Only the reports to its peers carry this.
     #[serde(skip)]
     pub lacks_cpu_time: bool,
+    /// Its load leaves little of its CPU time, whatever its configured capacity. Only the reports to its peers carry this.
+    #[serde(skip)]
+    pub is_cpu_busy: bool,
 }
 
 impl NodeLoad {
@@ -271,6 +287,7 @@ mod tests {
             |seat_count, tick_hz, input_bytes| get_room_cost(&RoomSettings::new(seat_count, tick_hz, input_bytes));
         assert_eq!(get_cost(4, 60, 8), STANDARD_ROOM_COST);
         assert_eq!(get_cost(2, 1, 1), STANDARD_ROOM_COST / 4);
+        assert_eq!(get_cost(12, 3, 8), STANDARD_ROOM_COST);
         assert_eq!(get_cost(16, 120, 8), 8 * STANDARD_ROOM_COST);
         assert_eq!(get_cost(8, 120, 128), 16 * STANDARD_ROOM_COST);
     }

@@ -148,7 +148,11 @@ impl State {
     pub fn get_load(&self, host: &dyn PlacementHost) -> NodeLoad {
         // A machine has more work for its players' rooms when another leads them, so a busy CPU is no reason to refuse one.
         let is_cpu_a_limit = !self.config.has_colocated_players;
-        let lacks_cpu_time = is_cpu_a_limit && self.node_report.lacks_cpu_time(self.is_overloaded);
+        let NodeLoad { led_room_count, followed_room_count, .. } = self.local_rooms.load;
+        // Without a room, it is probably one of many servers that start on shared cores.
+        let has_starved_rooms = self.node_report.is_starved && led_room_count + followed_room_count > 0;
+        let lacks_cpu_time =
+            is_cpu_a_limit && (has_starved_rooms || self.node_report.lacks_cpu_time(self.is_overloaded));
         let load = self.node_report.complete_load(NodeLoad {
             led_cost: self.local_rooms.load.led_cost + self.new_rooms.get_uncommitted_cost(),
             room_capacity: self.config.room_capacity,
@@ -157,7 +161,7 @@ impl State {
             lacks_cpu_time,
             ..self.local_rooms.load
         });
-        NodeLoad { is_cpu_reserved: is_cpu_a_limit && load.is_cpu_reserved, ..load }
+        if is_cpu_a_limit { load } else { NodeLoad { is_cpu_reserved: false, is_cpu_busy: false, ..load } }
     }
 
     /// The reserve is released as soon as the peers suggest a zone loss, because gossip takes seconds to confirm it.

@@ -77,6 +77,8 @@ pub struct Driver {
     /// Under load, players' datagrams accumulate until this time, which spreads the fixed costs.
     next_client_read_us: u64,
     client_queue_limit: Option<usize>,
+    /// The latest time for the start of the next turn.
+    turn_deadline_us: Option<u64>,
     /// One batch from or to the client socket. It is empty between uses.
     datagram_batch: DatagramQueue,
     /// `None` until a drain begins.
@@ -122,7 +124,10 @@ impl Driver {
             .all(|_| io.poll_registry_event().map(|event| node.handle_registry_event(now_us, event)).is_some());
         self.turn.has_backlog |= self.receive_peer_datagrams(now_us, node, io)?;
         if now_us >= self.next_client_read_us || self.pacing.turn_interval_us == 0 {
+            let (peer_datagram_count, start_us) = (self.turn.received_count, io.get_time_us());
             let has_client_backlog = self.receive_client_datagrams(now_us, node, io)?;
+            let datagram_count = (self.turn.received_count - peer_datagram_count) as usize;
+            self.pacing.record_receive(datagram_count, io.get_time_us() - start_us);
             node.set_client_backlog(now_us, has_client_backlog);
             self.next_client_read_us = if has_client_backlog { 0 } else { now_us + self.pacing.turn_interval_us };
             self.turn.has_backlog |= has_client_backlog;
@@ -157,12 +162,19 @@ impl Driver {
             return Ok(next_turn);
         }
         self.record_turn(end_us, node, io);
-        Ok(match self.pacing.turn_interval_us {
+        let next_turn = match self.pacing.turn_interval_us {
             _ if self.turn.has_backlog => NextTurn::Now,
             0 => NextTurn::OnEvent { deadline_us: node.get_next_deadline_us() },
             _ if self.pacing.is_saturated() => NextTurn::At(self.next_client_read_us),
             _ => NextTurn::OnSync { deadline_us: self.next_client_read_us },
-        })
+        };
+        self.turn_deadline_us = Some(match next_turn {
+            NextTurn::At(deadline_us) | NextTurn::OnSync { deadline_us } | NextTurn::OnEvent { deadline_us } => {
+                deadline_us.max(end_us)
+            }
+            NextTurn::Now | NextTurn::Never(_) => end_us,
+        });
+        Ok(next_turn)
     }
 
     /// Returns `None` while the node stays in the cluster.
@@ -266,6 +278,7 @@ impl Driver {
 
     fn record_turn(&mut self, end_us: u64, node: &mut Node, io: &mut impl Io) {
         let was_overloaded = self.pacing.is_overloaded;
+        self.pacing.record_delay(end_us - self.turn_deadline_us.unwrap_or(u64::MAX).min(self.turn.start_us));
         if let Some(load) = self.pacing.record_turn(self.turn.start_us, end_us, self.turn.received_count) {
             node.record_window(load);
             let degradation = node.get_degradation();
@@ -278,6 +291,7 @@ impl Driver {
         io.record_turn(end_us - self.turn.start_us);
         let report = node.get_cluster().get_node_report();
         (report.cpu_load, report.loop_utilization) = (self.pacing.cpu_load, self.pacing.utilization);
+        (report.cpu_demand, report.is_starved) = (self.pacing.cpu_demand, self.pacing.is_starved);
         if self.pacing.is_overloaded != was_overloaded {
             node.get_cluster().set_overloaded(self.pacing.is_overloaded);
             tracing::warn!(is_overloaded = self.pacing.is_overloaded, "the event loop's overload state changed");

@@ -6,8 +6,11 @@
 //! journal/performance/socket-path.md, journal/scale/batches-before-overload.md and
 //! journal/performance/less-waiting.md.
 
+mod datagram_cost;
+
 use framelog_cluster::CpuLoad;
 
+use self::datagram_cost::DatagramCost;
 use crate::degradation::WindowLoad;
 
 const WINDOW_US: u64 = 100_000;
@@ -33,13 +36,12 @@ const FREQUENT_SYNC_EXIT_UTILIZATION: f64 = 0.55;
 /// About a fifth of `BUSY_TURN_INTERVAL_US` in work, after which the peers and the WAL are served again: other rooms'
 /// commits wait for them.
 const BUSY_CLIENT_SEND_COUNT: u64 = 48;
-/// In a smaller batch, the system call and cold caches outweigh the datagrams.
-const MIN_MEASURED_BATCH_COUNT: usize = 16;
-/// Each batch moves the estimate of a datagram's cost by this share of it, but by at least the minimum.
-const COST_STEP_SHARE: f32 = 1.0 / 64.0;
-const MIN_COST_STEP_NS: f32 = 50.0;
-/// An estimate that is too high admits too few rooms for another measured batch, so it expires after this many windows.
-const MAX_UNMEASURED_WINDOW_COUNT: u32 = 50;
+/// A loop is starved once it spends over this share of its recent windows in delays of over `MIN_STARVING_DELAY_US`. That
+/// takes 14 such windows, and a pause of any length is one. See journal/placement/starved-server-admits-rooms.md.
+const STARVATION_ENTRY_SHARE: f64 = 0.75;
+/// The share of a starved loop varies between this and 1. Without delays it falls to this within a second.
+const STARVATION_EXIT_SHARE: f64 = 0.4;
+const MIN_STARVING_DELAY_US: u64 = 50_000;
 
 #[derive(Debug, Default)]
 pub(crate) struct Pacing {
@@ -47,40 +49,48 @@ pub(crate) struct Pacing {
     window_datagram_count: u64,
     window_sent_count: u64,
     window_busy_us: u64,
-    /// The windows that have ended since the last batch of `MIN_MEASURED_BATCH_COUNT` datagrams.
-    unmeasured_window_count: u32,
+    /// The sum of all delays from a turn's deadline to its end, and of those over `MIN_STARVING_DELAY_US`.
+    window_demand_us: u64,
+    window_delay_us: u64,
+    /// The share of recent time spent in delays of over `MIN_STARVING_DELAY_US`.
+    delay_share: f64,
+    receive_cost: DatagramCost,
+    send_cost: DatagramCost,
     /// The part of `turn_interval_us` that saturation has added.
     extra_interval_us: u64,
     /// The least time between two reads of the client socket. With 0, every event starts a turn.
     pub turn_interval_us: u64,
     /// The share of recent time spent in turns, including time without a CPU.
     pub utilization: f64,
+    /// The same with the time by which turns have started late, in which a loop waits for the CPU.
+    pub cpu_demand: f64,
     /// The loop lacks the idle time for a sync in every turn.
     is_coalescing_syncs: bool,
     pub is_overloaded: bool,
+    /// The loop runs too rarely for any match, however few it has.
+    pub is_starved: bool,
     /// The node keeps up only by degrading its rooms, so it counts as saturated.
     pub is_degraded: bool,
     pub cpu_load: CpuLoad,
 }
 
 impl Pacing {
-    /// Notes that sending `datagram_count` datagrams to clients took `duration_us`. The cost follows the median of the
-    /// batches, so that neither a pause nor a preemption distorts it.
+    /// Notes that reading and decoding `datagram_count` datagrams from clients took `duration_us`.
+    pub fn record_receive(&mut self, datagram_count: usize, duration_us: u64) {
+        self.receive_cost.record_batch(datagram_count, duration_us);
+    }
+
+    /// Notes that sending `datagram_count` datagrams to clients took `duration_us`. Call it in every turn.
     pub fn record_send(&mut self, datagram_count: usize, duration_us: u64) {
         self.window_sent_count += datagram_count as u64;
-        if datagram_count == 0 {
-            return;
-        }
-        let (cost_ns, sample_ns) =
-            (&mut self.cpu_load.datagram_cost_ns, duration_us as f32 * 1e3 / datagram_count as f32);
-        if datagram_count >= MIN_MEASURED_BATCH_COUNT {
-            self.unmeasured_window_count = 0;
-        } else if 2.0 * sample_ns >= *cost_ns {
-            // A smaller batch overstates the cost, so it counts only if it refutes the estimate.
-            return;
-        }
-        let step_ns = (*cost_ns * COST_STEP_SHARE).max(MIN_COST_STEP_NS);
-        *cost_ns += (sample_ns - *cost_ns).clamp(-step_ns, step_ns);
+        self.send_cost.record_batch(datagram_count, duration_us);
+        self.cpu_load.set_datagram_costs(self.receive_cost.get_cost_ns(), self.send_cost.get_cost_ns());
+    }
+
+    /// Notes that a turn has ended `delay_us` after it was due. Call it before [`Self::record_turn`].
+    pub fn record_delay(&mut self, delay_us: u64) {
+        self.window_demand_us += delay_us;
+        self.window_delay_us += if delay_us > MIN_STARVING_DELAY_US { delay_us } else { 0 };
     }
 
     /// Returns the load of the window, if the turn has ended one.
@@ -91,10 +101,12 @@ impl Pacing {
         if window_us < WINDOW_US {
             return None;
         }
-        self.unmeasured_window_count = self.unmeasured_window_count.saturating_add(1);
-        if self.unmeasured_window_count > MAX_UNMEASURED_WINDOW_COUNT {
-            self.cpu_load.datagram_cost_ns = 0.0;
-        }
+        self.receive_cost.finish_window();
+        self.send_cost.finish_window();
+        let delay_share = std::mem::take(&mut self.window_delay_us).min(window_us) as f64 / window_us as f64;
+        self.delay_share += UTILIZATION_WEIGHT * (delay_share - self.delay_share);
+        self.is_starved =
+            self.delay_share > if self.is_starved { STARVATION_EXIT_SHARE } else { STARVATION_ENTRY_SHARE };
         let datagrams_per_s = self.window_datagram_count * 1_000_000 / window_us;
         let sent_per_s = std::mem::take(&mut self.window_sent_count) * 1_000_000 / window_us;
         let rate = &mut self.cpu_load.datagrams_per_s;
@@ -117,6 +129,8 @@ impl Pacing {
         }
         self.turn_interval_us = base_interval_us + self.extra_interval_us;
         self.utilization += UTILIZATION_WEIGHT * (window_utilization - self.utilization);
+        let window_demand = std::mem::take(&mut self.window_demand_us).min(window_us) as f64 / window_us as f64;
+        self.cpu_demand += UTILIZATION_WEIGHT * (window_demand.max(window_utilization) - self.cpu_demand);
         let max_utilization =
             if self.is_coalescing_syncs { FREQUENT_SYNC_ENTRY_UTILIZATION } else { FREQUENT_SYNC_EXIT_UTILIZATION };
         self.is_coalescing_syncs = self.utilization > max_utilization || self.is_saturated();
@@ -227,6 +241,37 @@ mod tests {
                 run_turns(&mut pacing, index..index + 1, 50, 2);
             }
             assert!(pacing.cpu_load.datagram_cost_ns <= 10_000.0, "{pacing:?}");
+        }
+    }
+
+    #[test]
+    fn a_received_datagram_counts_with_its_own_cost() {
+        let mut pacing = Pacing::default();
+        for index in 0..1000 {
+            pacing.record_receive(40, 56);
+            pacing.record_send(30, 147);
+            run_turns(&mut pacing, index..index + 1, 500, 40);
+        }
+        assert_eq!(pacing.cpu_load.datagram_cost_ns.round(), 2900.0);
+    }
+
+    #[test]
+    fn only_long_delays_for_most_of_several_seconds_are_starvation() {
+        for (delay_ms, period_ms, period_count, expected) in [
+            (197, 200, 20, true),
+            (100, 103, 30, true),
+            (60_000, 60_001, 3, false),
+            (130, 200, 100, false),
+            (45, 46, 1000, false),
+        ] {
+            let mut pacing = Pacing::default();
+            for start_ms in (0..period_count).map(|index| index * period_ms) {
+                pacing.record_delay(delay_ms * 1000);
+                run_turns(&mut pacing, start_ms + delay_ms..start_ms + period_ms, 500, 10);
+            }
+            assert_eq!(pacing.is_starved, expected, "{delay_ms} ms in every {period_ms}");
+            run_turns(&mut pacing, period_count * period_ms..period_count * period_ms + 1000, 500, 10);
+            assert!(!pacing.is_starved);
         }
     }
 

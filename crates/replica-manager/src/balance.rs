@@ -14,7 +14,7 @@
 
 mod slowness;
 
-use framelog_cluster::{Cluster, get_room_cost};
+use framelog_cluster::{Cluster, NodeLoad, get_room_cost};
 use framelog_peer::Peer;
 use framelog_protocol::MemberId;
 
@@ -50,6 +50,7 @@ pub(crate) struct Balance {
     utilization: u8,
     /// The utilization in the local heartbeats.
     advertised_utilization: u8,
+    is_cpu_busy: bool,
     lateness: LatenessWindows,
     is_slow: bool,
     was_recently_slow: bool,
@@ -100,8 +101,11 @@ impl Balance {
         self.lateness.add_lateness(now_us, lateness_us);
         let max_lateness_us = self.lateness.get_max_us();
         cluster.get_node_report().max_lateness_us = max_lateness_us;
+        let (local_load, peer_loads) = (cluster.get_load(&view), cluster.iter_peer_loads(now_us));
+        self.is_cpu_busy = local_load.is_cpu_busy;
         self.is_slow = !view.transport.has_colocated_players()
-            && self.lateness.is_slower_than(cluster.iter_peer_loads(now_us).map(|load| load.max_lateness_us));
+            && self.lateness.is_slower_than(peer_loads.clone().map(|load| load.max_lateness_us))
+            || is_weaker_than_peers(&local_load, peer_loads);
         if self.is_slow && !self.was_recently_slow {
             tracing::warn!(max_lateness_us, "this node is slower than its peers, and hands over rooms");
         }
@@ -147,7 +151,10 @@ impl Balance {
             })
         };
         let choose_target = |is_eligible: &dyn Fn(&Peer) -> bool| {
-            let target = iter_targets().filter(|peer| is_eligible(peer)).min_by_key(|peer| peer.utilization);
+            // Only a leader without its prefix must go to a node that cannot carry the room.
+            let can_carry = |peer: &Peer| !replica.has_prefix() || !cluster.is_cpu_reserved(&peer.member);
+            let target =
+                iter_targets().filter(|peer| is_eligible(peer) && can_carry(peer)).min_by_key(|peer| peer.utilization);
             target.map(|peer| (peer.member.id, room_share))
         };
         // Only the leader serves players, and it serves no entry that it has not stored and verified.
@@ -178,11 +185,18 @@ impl Balance {
         choose_target(&|peer| {
             let is_closer_afterwards =
                 f32::from(utilization.saturating_sub(peer.utilization)) * UTILIZATION_UNIT > room_share;
-            utilization >= MIN_UTILIZATION
+            (utilization >= MIN_UTILIZATION || self.is_cpu_busy)
                 && u16::from(peer.utilization) * 100 <= u16::from(utilization) * (100 - MIN_DIFFERENCE_PERCENT)
                 && is_closer_afterwards
         })
     }
+}
+
+/// Returns whether the node is overloaded by a load for which over two thirds of its peers have CPU time to spare.
+fn is_weaker_than_peers<'a>(local_load: &NodeLoad, peer_loads: impl Iterator<Item = &'a NodeLoad> + Clone) -> bool {
+    let min_utilization = local_load.get_utilization() * f32::from(100 - 2 * MIN_DIFFERENCE_PERCENT) / 100.0;
+    let is_stronger = |load: &&NodeLoad| !load.is_cpu_busy && load.get_utilization() >= min_utilization;
+    local_load.lacks_cpu_time && 3 * peer_loads.clone().filter(is_stronger).count() > 2 * peer_loads.count()
 }
 
 fn has_spare_capacity(utilization: u8, room_share: f32, capacity_share: f32) -> bool {

@@ -78,6 +78,12 @@ impl<'a> Environment<'a> {
         }
         let mut target_ids = list_transfer_targets(self.view, summary, is_draining);
         target_ids.retain(|target_id| is_draining || !room.was_leader_unreached(now_us, *target_id));
+        // A stalling loop or a slow disk harms its rooms less than they would harm those of a node without CPU time.
+        if !is_draining && self.view.health.is_slow(now_us) && !self.view.health.has_bad_links(now_us) {
+            let is_full =
+                |peer: &Peer| self.cluster.is_cpu_reserved(&peer.member) || self.cluster.lacks_cpu_time(&peer.member);
+            target_ids.retain(|target_id| !self.view.detector.get_peer(*target_id).is_some_and(is_full));
+        }
         let action = target_ids.into_iter().find_map(|target_id| summary.plan_transfer(target_id));
         self.actions.extend(action);
         action.is_some()

@@ -77,6 +77,16 @@ impl Cluster {
         peer.is_some_and(|peer| !peer.load.has_usable_address())
     }
 
+    /// Returns whether a peer has reported that further rooms would saturate its event loop.
+    pub fn is_cpu_reserved(&self, member: &Member) -> bool {
+        self.state.copysets.peers.get(&member.id).is_some_and(|peer| peer.load.is_cpu_reserved)
+    }
+
+    /// Returns whether a peer has reported that its load has overloaded its event loop.
+    pub fn lacks_cpu_time(&self, member: &Member) -> bool {
+        self.state.copysets.peers.get(&member.id).is_some_and(|peer| peer.load.lacks_cpu_time)
+    }
+
     /// Iterates over the current load reports of the peers on other servers.
     pub fn iter_peer_loads(&self, now_us: u64) -> impl Iterator<Item = &NodeLoad> + Clone {
         self.state.copysets.peers.values().filter(move |peer| peer.is_reporting(now_us)).map(|peer| &peer.load)

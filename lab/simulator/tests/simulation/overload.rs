@@ -3,7 +3,7 @@
 use framelog_scenario::Scenario;
 use framelog_simulator::{RunOptions, RunOutcome, ServerFigures, run_scenario};
 
-use crate::{assert_metric_at_most, get_metric};
+use crate::{assert_metric_at_most, create_scenario, disable_deferral, get_metric};
 
 const ROOM_COUNT: usize = 240;
 /// The share of a core that a server needs for those rooms. It uses more only for optional syncs, while it has idle time.
@@ -94,4 +94,35 @@ fn known_issue_matches_go_on_with_four_times_the_bytes_that_the_links_carry() {
     let mut scenario = parse_scenario(include_str!("../../../../scenarios/overloaded-links.toml"));
     scenario.faults[0].kind = toml::from_str("kind = 'limit_link'\nlink.mbit_s = 2.7").unwrap();
     assert_matches_go_on(&scenario, 0.25);
+}
+
+/// Returns how many rooms the third of three servers leads after `fault` has hit it. All stay below half of their
+/// configured capacity. With a `cpu_cost_factor` of 4, a CPU carries about 135 rooms.
+fn count_rooms_after_fault(room_count: usize, cpu_cost_factor: f64, fault: &str) -> usize {
+    let mut scenario = disable_deferral(create_scenario(3, 10, &format!("{{ at_s = 1, target = 'zone:2', {fault} }}")));
+    (scenario.size.single_machine.rooms, scenario.simulated_machines.cpu_cost_factor) = (room_count, cpu_cost_factor);
+    let outcome =
+        run_scenario(&scenario, &RunOptions { room_capacity: Some(500), ..RunOptions::default() }, |_, _| {}).unwrap();
+    assert_eq!(outcome.report.violation_count, 0, "{}", outcome.report);
+    outcome.servers.0[2].led_room_count
+}
+
+#[test]
+fn rooms_return_to_a_paused_server_if_the_others_are_busy_far_below_their_configured_capacity() {
+    let led_count = count_rooms_after_fault(330, 4.0, "kind = 'pause', duration_s = 2, expect = 'failover'");
+    assert!(led_count >= 60, "led_count is {led_count}");
+}
+
+#[test]
+fn a_server_with_a_slow_disk_keeps_the_rooms_that_the_others_cannot_carry() {
+    let led_count = count_rooms_after_fault(420, 4.0, "kind = 'slow_disk', fsync_ms = 60, expect = 'degraded'");
+    assert!(led_count >= 30, "led_count is {led_count}");
+}
+
+/// Its turns are too short to count as stalls.
+#[test]
+fn rooms_leave_an_overloaded_server_while_its_peers_have_cpu_time_to_spare() {
+    let fault = "kind = 'cpu_throttle', quota_ms = 0.125, period_ms = 1, expect = 'degraded'";
+    let led_count = count_rooms_after_fault(300, 1.0, fault);
+    assert!(led_count <= 62, "led_count is {led_count}");
 }
