@@ -47,6 +47,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Bevy: `Ended` came before `MatchSetup`](clients/bevy-ended-before-match-setup.md)
 - [Bevy: wrong references and parents after a rollback](clients/bevy-entities-after-a-rollback.md)
 - [A Bevy plugin on the snapshots of bevy_ggrs](clients/bevy-plugin.md)
+- [A rollback did not shorten a reflected list](clients/bevy-reflected-lists.md)
 - [A player who relaunched in a pause stayed `CatchingUp`](clients/caught-up-withheld-in-a-pause.md)
 - [Bevy: the last frames never became final with sparse saving](clients/clients-bevy-last-frames-never-final.md)
 - [Bevy: `MatchSetup` saw the previous match's frame count](clients/clients-bevy-stale-frame-count.md)
@@ -91,7 +92,10 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A preference returned rooms to a bypassed leader](failover/bypass-oscillates-with-preference.md)
 - [A follower with one lossy link stopped relaying](failover/bypassing-follower-stops-relaying.md)
 - [After a jump of the leader's clock, a player's new inputs had no effect for as long as the jump](failover/clock-jump-samples-inputs-ahead.md)
+- [A leader behind a full queue stalled its rooms](failover/congested-leader.md)
+- [A server with a congested path to its players kept its rooms](failover/congested-player-path.md)
 - [Leadership rotated for as long as a player contacted every replica](failover/cut-off-reports-rotate-leadership.md)
+- [A death during a catch-up stalled a player for over 300 ms](failover/death-during-a-catch-up.md)
 - [A successor that discarded its inherited schedule stalled the room for 450 ms](failover/discarded-schedule-looks-like-a-pause.md)
 - [Two pauses at once on noisy machines](failover/double-pauses.md)
 - [Two leaders that deposed each other for ever](failover/duelling-leaders.md)
@@ -115,6 +119,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A reordered burst looked like heavy loss, and a drain never ended](failover/reordering-is-not-loss.md)
 - [Repeated cuts came within 20 ms of the stall limit](failover/repeated-cuts-leave-no-margin.md)
 - [The wait for resends added to a frame's wait](failover/resend-wait-adds-to-a-wait.md)
+- [A server that kept falling silent kept its replicas](failover/short-silences.md)
 - [A machine with colocated players that loses most of its CPU time](failover/slow-colocated-machines.md)
 - [A leader with a slow disk and one lost link stalled its rooms](failover/slow-leader-with-a-lost-link.md)
 - [Servers that are slower than their peers](failover/slow-servers.md)
@@ -124,6 +129,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Links that flap at the tick rate stall a room](failover/stalls-links-flap-at-the-tick-rate.md)
 - [Stalls on paths that drop large datagrams](failover/stalls-size-limits.md)
 - [Timeouts follow the round trip](failover/timeouts-from-round-trips.md)
+- [Colocated players deposed a leader that only waited for their own link](failover/waiting-leader-looks-silent.md)
 - [Waits that add up, and a verdict that outlived its cause](failover/waits-that-add-up.md)
 
 ## netcode
@@ -151,8 +157,9 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Address families](operations/address-families.md)
 - [Drains through the API](operations/autoscaling.md)
 - [After an outage, a distant player's checksums stayed too late to count](operations/clients-checksum-backlog-never-drains.md)
+- [A crashed server was listed as drained](operations/crashed-server-listed-as-drained.md)
 - [What fleet simulations found](operations/deploys.md)
-- [A drain after a crash during another drain exits with a needed vote](operations/drain-after-a-crash-during-a-drain.md)
+- [A drain after a crash during another drain exited with a needed vote](operations/drain-after-a-crash-during-a-drain.md)
 - [A drain just after a death exited with a needed vote](operations/drain-before-a-death-is-noticed.md)
 - [A drain left a room with a voter that cannot store the prefix](operations/drain-keeps-a-failing-learner.md)
 - [A draining server ignored a room that named it](operations/draining-node-ignores-its-room.md)
@@ -163,9 +170,11 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [One failed scrape fired alerts for old events](operations/failed-scrape-fires-old-alerts.md)
 - [`"--api-key KEY"` as one argument printed the key](operations/flag-and-key-in-one-argument.md)
 - [With `--io xdp`, a router failover stalled every player for up to 3 s](operations/fleet-xdp-stale-next-hop.md)
+- [A reload ignored the gateway's new certificate paths, and hid its errors](operations/gateway-certificate-reloads.md)
 - [The generated OpenAPI document](operations/generated-openapi.md)
 - [The Helm chart](operations/helm-chart.md)
 - [Accidents of the host](operations/host-accidents.md)
+- [A file system that allocates inodes on demand counted as full](operations/inodes-on-demand-count-as-full.md)
 - [Inputs that were silently misread](operations/inputs-that-were-ignored.md)
 - [An error in the file of named keys logged the secret](operations/keys-file-error-logs-secret.md)
 - [The limits that a server reads from its host](operations/limits-of-the-host.md)
@@ -221,12 +230,15 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Seeds with empty disks formed a second cluster](operations/ops-zone-restart-splits-cluster.md)
 - [A cheaper passphrase invalidated the tokens of `54a09d53`](operations/passphrase-cost-invalidates-tokens.md)
 - [`/readyz` succeeded by a timeout](operations/readiness-by-timeout.md)
+- [A server was listed as removable although its replicas fit nowhere](operations/removable-server-is-needed.md)
 - [A rotation in an overridden source left the retired secret valid](operations/rotation-in-an-overridden-source.md)
 - [Which signal may end a drain](operations/signals.md)
 - [systemd gave up on a server after five starts](operations/systemd-start-limit.md)
 - [A title with a token's syntax is a valid key](operations/title-line-is-a-key.md)
 - [Two draining servers beside one that stays waited for each other](operations/two-of-three-drain.md)
 - [A room that was never admitted blocks a drain](operations/unadmitted-room-blocks-drain.md)
+- [An undrain ended a server that had a gateway](operations/undrain-exits-with-a-gateway.md)
+- [A drain fails with 503 although it worked, and then reverts an undrain](operations/undrain-is-reverted.md)
 - [Each wait in drains and readiness](operations/waits-in-drains-and-readiness.md)
 - [What counts as a secret, and what a token tells about it](operations/what-counts-as-a-secret.md)
 
@@ -291,6 +303,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [After a scale-in, the last replica of an ended room answered no late player](placement/last-replica-refuses-nobody.md)
 - [Where a leader preference lives](placement/leader-preferences.md)
 - [Admission by measured cost](placement/measured-admission.md)
+- [Balancing and handovers by measured load](placement/measured-load.md)
 - [A long full stop discarded a room's best log](placement/placement-missed-expiry-discards-best-log.md)
 - [A second server's restart keeps a move from completing](placement/placement-restart-blocks-stable-move.md)
 - [Relaunches beside a hung disk delay a move, and a second death pauses the room](placement/relaunch-beside-a-hung-disk-delays-move.md)
@@ -300,7 +313,9 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Rooms on three servers that players cannot reach](placement/rooms-on-unproven-addresses.md)
 - [The cost of slow sends outlived them](placement/send-cost-never-recovers.md)
 - [Suggestions made an empty peer look full](placement/silent-peers-look-full.md)
+- [Rooms with a slow tick were admitted as nearly free](placement/slow-ticks-cost-datagrams.md)
 - [A stalled server is not a full one](placement/stalls-are-not-capacity.md)
+- [A starved server was admitted 32 rooms](placement/starved-server-admits-rooms.md)
 - [Servers that players cannot reach](placement/unreachable-servers.md)
 - [Waiting for a zone](placement/waiting-for-a-zone.md)
 
@@ -316,6 +331,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Why the end takes two commits](recovery/confirmed-end.md)
 - [Damaged disks: what was closed, and what stays open](recovery/damaged-disks-that-stay-open.md)
 - [A marker in the host's memory](recovery/disk-marker.md)
+- [A room of an earlier release forked beside a backup](recovery/earlier-release-forks-beside-a-backup.md)
 - [An epoch that one old disk hides](recovery/forgotten-epochs.md)
 - [Former members took a relaunched app as evidence that the room had not moved](recovery/former-members-trust-relaunched-apps.md)
 - [Three seconds after a power loss were frame groups](recovery/groups-after-a-power-loss.md)
@@ -381,6 +397,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Another thread of the same server counted as a second clock](recovery/second-clock-on-the-same-server.md)
 - [One watermark for everyone who is no witness](recovery/stable-prefix.md)
 - [A new leader renewed no lease if its first three spans were lost](recovery/takeover-report-lost-behind-a-gap.md)
+- [Two intact logs were reported as lost after 30 minutes](recovery/two-intact-logs-reported-lost.md)
 - [An empty disk counted as a log for a voter with an unknown boot](recovery/unknown-boot-counts-empty-disk.md)
 - [A deleted marker was silent, and an unopenable one stopped the start](recovery/unusable-markers.md)
 - [The upgrade discarded the markers, and did not bar the earlier release](recovery/upgrade-discards-markers.md)
@@ -407,6 +424,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [An interrupted attempt's room blocked its key after a restart](registry/api-rival-room-blocks-key.md)
 - [An incomplete drain cost a server its vote](registry/api-second-room-after-full-stop.md)
 - [A key made a second room after its last, restarted holder had failed](registry/api-stalled-holder-hides-key.md)
+- [An old and an empty disk among three rebooted voters denied rooms](registry/audits.md)
 - [Creation, keys and 404s through the registry](registry/creation-through-the-registry.md)
 - [When an owner may say "no such room"](registry/directory-confirmations.md)
 - [A server that drained on one side and started on the other split the keys](registry/fleet-drain-across-partition-splits-keys.md)
@@ -484,22 +502,30 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Precedence of the options for secrets, and errors that printed them](results/archive-secret-options.md)
 - [An upgrade from 402d2b3 forgot the keys of ended rooms](results/archive-upgrade-forgets-keys.md)
 - [Rebuilding the archive](results/archive.md)
+- [A line break in an `AWS_*` variable crashed every server](results/aws-variables-crash-all-servers.md)
 - [Copies that count](results/copies-that-count.md)
 - [A server that was down for over an hour turned expired rooms into paused ones](results/deleted-room-returns-with-a-crashed-server.md)
+- [A replay from the bucket was cut off after 30 s](results/download-from-the-bucket-is-cut-off.md)
 - [A 410 rested on a partial replay or a stale replica](results/evidence-for-a-loss.md)
+- [A returning server served expired results](results/expired-results-served-at-start.md)
+- [`results expire` leaves out outages](results/expiry-leaves-out-outages.md)
+- [A backlog of exports never completed on a narrow link](results/export-backlog-never-completes.md)
+- [An exported result was reported as lost](results/exported-result-reported-lost.md)
 - [One start with a wrong wall clock set `has_gap` at the next full restart](results/feed-corrected-clock-false-gap.md)
 - [A wall clock that was set back hid a gap](results/feed-gap-after-clock-step.md)
 - [Restarts erased the evidence for `has_gap`](results/feed-gap-after-restarts.md)
 - [A result expired behind a partition without `has_gap`](results/feed-gap-behind-partition.md)
 - [A clock jump before a full restart set `has_gap`](results/feed-needless-gap-after-clock-jump.md)
 - [A cursor of c8de75d got no `has_gap` after the upgrade](results/feed-old-cursor-hides-gap.md)
-- [Two ways in which a finished match is still reported as lost](results/finished-matches-reported-lost.md)
+- [A stale disk in a sweep reported finished matches as lost](results/finished-matches-reported-lost.md)
 - [Servers that had left filled the lists of a record's holders](results/full-holder-lists.md)
 - [The key of a lost room gave 201](results/key-of-a-lost-room.md)
 - [A verdict after the last frame was dated at that frame](results/late-verdict-is-misdated.md)
+- [The longest retention hid every result](results/longest-retention-hides-results.md)
 - [Match reports](results/match-reports.md)
 - [Results and replays in an object store](results/object-store.md)
 - [A pause was counted twice in the timeline](results/pause-counted-twice.md)
+- [Refused creations were stored in the bucket as matches](results/refused-creations-are-exported.md)
 - [The feed, the listing and lost rooms on the registry](results/registry-feed.md)
 - [One relaunch counted as several reconnects](results/relaunch-counts-several-reconnects.md)
 - [`framelog replay` reads a pipe or a device without a limit](results/replay-command-reads-streams-without-limit.md)
@@ -508,7 +534,9 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Telling the backend of every ended match](results/result-feed.md)
 - [A stall that ended with a change of leader was missing from the timeline](results/stall-missing-from-timeline.md)
 - [An ended room stayed listed with `state: null` for 10 minutes](results/stalled-room-stays-listed.md)
+- [`framelog_unexported_replays` was 0 although the bucket lacked results](results/unexported-results-on-a-full-disk.md)
 - [A pack whose index could not be read was never deleted](results/unreadable-pack-index.md)
+- [`framelog webhooks` refused a secret file with a byte order mark](results/webhook-secret-with-a-bom.md)
 - [Webhooks](results/webhooks.md)
 
 ## reviews
@@ -555,11 +583,13 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [400 servers on four CPUs](scale/cold-start-on-shared-cores.md)
 - [Failovers of rooms with colocated players](scale/colocated-failovers.md)
 - [The crash of a server with 500 rooms](scale/crash-of-a-full-server.md)
+- [Back-pressure on creations](scale/creation-back-pressure.md)
 - [Creation collapses at 21,400 rooms a second](scale/creation-collapse.md)
 - [8,300 creations a second, and an election storm](scale/creation-rate.md)
 - [Forming a large cluster](scale/forming-a-large-cluster.md)
 - [Frames in groups under overload](scale/frame-groups.md)
 - [What grew with the cluster](scale/memory-and-cluster-size.md)
+- [One slow machine among twelve](scale/one-slow-machine-of-twelve.md)
 - [A congestion that sustained itself](scale/overload-cascade.md)
 - [The overload cliff](scale/overload-cliff.md)
 - [Moving rooms off an overloaded node, when all are overloaded](scale/overload-everywhere.md)
@@ -620,7 +650,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A follower's restart failed admitted spectators](seats/restart-evicts-spectators.md)
 - [Restarts, or a failover directly after a crash, lost uncompared checksums](seats/restart-loses-uncompared-checksums.md)
 - [After a pause a delayed spectator still got frames early, and then stalled again](seats/results-spectator-early-then-stalls.md)
-- [A return at exactly 20 s is not safe](seats/return-at-20-seconds.md)
+- [A return at exactly 20 s](seats/return-at-20-seconds.md)
 - [A dead session supersedes its successor after a server's pause](seats/rooms-newer-session-refused-after-server-pause.md)
 - [A backfilled seat expired early at low tick rates](seats/seats-backfill-expires-early.md)
 - [After an outage of 3 s, the client dropped checksums that still counted](seats/seats-client-drops-timely-checksums.md)
@@ -713,6 +743,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A drain of all servers sometimes ended with status 0 on one](testing/drain-test-with-a-head-start.md)
 - [The fixture of `54a09d53`](testing/fixture-of-54a09d53.md)
 - [Full CI runs since `5a04d6c7`](testing/full-ci-runs.md)
+- [A late load generator excused a freeze of any length](testing/generator-lateness-excused-any-freeze.md)
 - [The test of a member's memory understates it](testing/heap-test-hides-growth.md)
 - [Hostile input](testing/hostile-input.md)
 - [The load generator on real sockets](testing/load-generator.md)
@@ -728,6 +759,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [The region test failed on a busy machine](testing/region-test-on-a-busy-machine.md)
 - [The room's components](testing/room-components.md)
 - [Seeds on the dense path](testing/seeds-on-the-dense-path.md)
+- [The setup of the test with 15,000 ended rooms took too long](testing/setup-of-15000-ended-rooms.md)
 - [`framelog simulate | head` panics](testing/simulate-panics-on-closed-output.md)
 - [Bugs that the simulator found](testing/simulator-bugs.md)
 - [The simulator's design](testing/simulator.md)
