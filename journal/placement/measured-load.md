@@ -11,9 +11,9 @@ and *busy* if it is either, or if its turns and its waits for the CPU take 80%.
 | Rule | Gain by itself | Test |
 |---|---|---|
 | A busy node balances at any utilization | Real processes, one run each: 10 of 10 creations instead of 0, with 90, 86 and 79 rooms. With the slow ticks, 0% frozen instead of 83%, and under 2% from 6 s after the pause. The other rules were present, and moved nothing that was seen | `rooms_return_to_a_paused_server_if_the_others_are_busy_*` |
-| No optional move goes to a reserved node, and a node that stalls or has a slow disk sheds only to those that are neither reserved nor overloaded | Simulated: a slow disk beside full peers keeps 75 of its 130 rooms | `a_server_with_a_slow_disk_keeps_the_rooms_that_the_others_cannot_carry` |
-| An overloaded node is slow if most peers carry as much and are not busy | Simulated: a server with an eighth of a core goes from 100 rooms to about 40, and no frame freezes | `rooms_leave_an_overloaded_server_while_its_peers_have_cpu_time_to_spare` |
-| A received datagram counts with its own measured cost, and not with that of a sent one | Real processes, one run each: two servers with 340 rooms each refuse no creation, instead of 8 of 10 | `a_received_datagram_counts_with_its_own_cost` |
+| No optional move goes to a reserved node, and a node that stalls or has a slow disk sheds only to those that are neither reserved nor overloaded | Simulated: a slow disk beside full peers keeps 84 of its 140 rooms | `a_server_with_a_slow_disk_keeps_the_rooms_that_the_others_cannot_carry` |
+| An overloaded node is slow if most peers carry as much and are not busy | Simulated: a server with an eighth of a core goes from 100 rooms to 47 | `rooms_leave_an_overloaded_server_while_its_peers_have_cpu_time_to_spare` |
+| A received datagram counts with its own measured cost, and not with that of a sent one | Real processes, one run each: two servers with 340 rooms each refuse no creation, instead of 8 of 10. The benchmark at 450 rooms a thread, on loopback, passes its checker in two of two runs instead of none, with a saturated load generator | `a_received_datagram_counts_with_its_own_cost` |
 
 **Why balancing still compares room costs.** The first design put the measured share into the heartbeats. But a loop's busy time is no measure of load: small turns fill the idle time, so 50 rooms kept a loop 63% busy and 85 rooms 85%.
 And a datagram's cost differs between equal machines with their batch sizes, so rooms would keep moving. The measurements therefore only start a move or forbid one, and the rooms' costs choose its direction.

@@ -40,7 +40,7 @@ Only the last option was built.
 **A wrong step:** the floor first weighed a followed room as a tenth, like the utilization. Three real servers with 150 matches and slow sends then admitted 3, 4 and 8 of 15 further rooms, and none without the floor:
 one had lost all leadership and looked idle, although it served the others' players. All replicas together now count for at least a third each (`a_node_that_follows_many_rooms_and_leads_none_is_not_nearly_idle`).
 
-**The cost.** A server whose CPU cannot carry even 32 rooms is admitted that many, unless its sends are slow, which is measured apart. Above the floor, a machine that takes most of a server's CPU time still makes it refuse:
+**The cost.** A server whose CPU cannot carry even 32 rooms is admitted that many, unless it is [starved](starved-server-admits-rooms.md) or its sends are slow, which is measured apart. Above the floor, a machine that takes most of a server's CPU time still makes it refuse:
 its rooms then do lack that time.
 
 Three tests made an empty node overloaded by a flag, and expected a refusal. They now give it the traffic of an overloaded one, and assert the same.
