@@ -1,7 +1,7 @@
 # Where the time goes in a region
 
 `framelog region merge` prints the tables here. [The manual](../../docs/internals/scale.md#where-the-time-goes) defines their columns. All runs are real processes on virtual machines
-at MTU 1,500, with the players on their server's machine, except those of probe rooms and of rooms that have moved. [The full size on 0.3.0](#the-full-size-again) is last.
+at MTU 1,500, with the players on their server's machine, except those of probe rooms and of rooms that have moved. [The newest run at the full size](the-full-size-a-third-time.md) has a file of its own.
 
 ## Twelve machines, with full clients
 
@@ -245,7 +245,7 @@ Times in ms. A commit is a round trip of 4.35 and a sync of 1.09.
 | catch-up: event 0 | 186: the schedule; the player's round trip | 901 / 1609 / 62163 | 150658, 52 unfinished | 40 / 98 | 344 / 782 / 2638 / 62163 | 35 / 28 / 13 / 25; 41 | 17 / 22 / 20 / 12 / 29 | machine 12: a full machine, nodes waiting for a CPU % 36 against 8; more work, remote players' datagrams/s 54511 against 9613 |
 | ends of matches | 10441: the schedule; 1 commit, the player's downlink | 4653 / 10065 / 30163 | 602191, 2163 unfinished | 25 / 55 | 186 / 342 / 2556 / 28811 | 18 / 15 / 6 / 61; 31 | 10 / 6 / 16 / 13 / 55 | machine 12: a full machine, nodes waiting for a CPU % 49 against 3; more work, nodes busy % 49 against 23; more work, remote players' datagrams/s 73523 against 1259 |
 
-[The plot](../../docs/internals/scale-full-size.svg) has the series.
+[The plot](where-the-time-goes-full-size-again.svg) has the series.
 
 **Against the limits.** The ramp-up took 6% longer than its schedule on 90% of the machines. A frame's median is 2.6 times its limit, a join's 2.7, a catch-up's 9, a creation's 10 and the pause's failover's 11.
 Up to the 90%, node threads computed for 30% of the time, sent for 34%, waited for a CPU for 13% and for input for 22%. The servers took 17% of the machines, the generator 24%, the tunnel and the rest 16%, and the hypervisor 14%.
