@@ -30,6 +30,9 @@ pub(super) struct VoterChanges {
     draining_ids: BTreeSet<ServerId>,
     /// When a server has last joined `draining_ids`.
     drain_started_us: u64,
+    /// The last index at the latest transfer of the leadership. A transfer blocks new entries, so without a later one a
+    /// dead follower would stay the most advanced, and be tried again and again.
+    transfer_index: u64,
 }
 
 impl VoterChanges {
@@ -48,7 +51,8 @@ impl VoterChanges {
         // A leader applies only what is on its own disk.
         if context.writer.get_sync_delay_us(context.now_us) > ELECTION_TIMEOUT_US {
             let own_index = replica.get_matched_index(&own_peer);
-            if transfer_leadership(replica, current.voters.iter(), recent_last_index.max(own_index + 1)).is_some() {
+            if self.transfer_leadership(replica, current.voters.iter(), recent_last_index.max(own_index + 1)).is_some()
+            {
                 return false;
             }
         }
@@ -59,7 +63,7 @@ impl VoterChanges {
             if current.voters.contains(&own_peer) {
                 replica.propose_configuration(&Configuration::from_voters(current.voters));
             } else {
-                transfer_leadership(replica, current.voters.iter(), recent_index);
+                self.transfer_leadership(replica, current.voters.iter(), recent_index);
             }
             return false;
         }
@@ -67,7 +71,7 @@ impl VoterChanges {
         let is_healthy =
             |peer: &&Peer| candidates.iter().any(|other| other.peer == **peer && other.fitness == Fitness::Healthy);
         if !is_healthy(&&own_peer)
-            && transfer_leadership(replica, current.voters.iter().filter(is_healthy), recent_index).is_some()
+            && self.transfer_leadership(replica, current.voters.iter().filter(is_healthy), recent_index).is_some()
         {
             return false;
         }
@@ -112,10 +116,18 @@ impl VoterChanges {
         }
         false
     }
-}
 
-/// Starts a transfer to the most advanced of `peers`, unless that lacks `min_index`.
-fn transfer_leadership<'a>(replica: &mut Replica, peers: impl Iterator<Item = &'a Peer>, min_index: u64) -> Option<()> {
-    let successor = peers.max_by_key(|peer| replica.get_matched_index(peer))?;
-    (replica.get_matched_index(successor) >= min_index).then(|| replica.transfer_leadership(successor))
+    /// Starts a transfer to the most advanced of `peers`, unless that lacks `min_index` or every entry since the previous one.
+    fn transfer_leadership<'a>(
+        &mut self,
+        replica: &mut Replica,
+        peers: impl Iterator<Item = &'a Peer>,
+        min_index: u64,
+    ) -> Option<()> {
+        let successor = peers.max_by_key(|peer| replica.get_matched_index(peer))?;
+        (replica.get_matched_index(successor) >= min_index.max(self.transfer_index + 1)).then(|| {
+            self.transfer_index = replica.get_last_position().index;
+            replica.transfer_leadership(successor)
+        })
+    }
 }

@@ -2,7 +2,7 @@
 
 use framelog_metadata::{MemberState, Request, Response};
 
-use crate::harness::{Harness, SECOND};
+use crate::harness::{Harness, MS, SECOND};
 
 /// Returns three servers, of which server 2 drains and has had its vote released.
 fn start_cluster_with_released_vote() -> Harness {
@@ -44,4 +44,20 @@ fn a_voter_with_a_hung_disk_does_not_count_for_a_release() {
     harness.servers[1].sync_us = 3600 * SECOND;
     harness.run_for(8 * SECOND);
     assert!(!harness.get_status(2).is_vote_released);
+}
+
+#[test]
+fn a_leader_that_drains_just_after_the_death_of_a_follower_keeps_committing() {
+    for (seed, offset) in (0..4).flat_map(|seed| (1..3).map(move |offset| (seed, offset))) {
+        let mut harness = Harness::start_cluster(3, seed);
+        harness.run_for(2 * SECOND + seed * 250 * MS);
+        let leader_index = harness.find_leader();
+        harness.kill_servers([(leader_index + offset) % 3]);
+        harness.call_server(leader_index, |metadata| metadata.start_drain());
+        harness.run_for(300 * MS);
+        let started_us = harness.now_us;
+        harness.create_room(leader_index, 0).unwrap();
+        let duration_us = harness.now_us - started_us;
+        assert!(duration_us < SECOND, "seed {seed}, offset {offset}: {duration_us} µs");
+    }
 }
