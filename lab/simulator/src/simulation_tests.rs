@@ -79,7 +79,8 @@ fn start_configured_cluster(
     let (mut scenario, mut settings) = (Scenario::parse(&text).unwrap(), ServerSettings::new(server_count));
     edit(&mut scenario, &mut settings);
     let (size, scenario) = (scenario.size.single_machine, Arc::new(scenario));
-    let mut simulation = Simulation::new(scenario, size, &vec![1; server_count + 1], settings, None).unwrap();
+    let thread_counts = vec![size.cores_per_server.unwrap_or(1); server_count + 1];
+    let mut simulation = Simulation::new(scenario, size, &thread_counts, settings, None).unwrap();
     simulation.boot_cluster(SECOND_US);
     simulation
 }

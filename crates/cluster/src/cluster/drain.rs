@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use framelog_metadata::{MemberState, Status};
-use framelog_protocol::{Member, RoomId};
+use framelog_protocol::{Member, NodeId, RoomId};
 
 use super::Cluster;
 use crate::registry::DrainState;
 use crate::view::ViewEntry;
-use crate::{Host, RegistryCommand};
+use crate::{Host, NodeState, RegistryCommand};
 
 /// The others get a change of the member table with their next report. They would wait for good for a lost server, if
 /// the leader exited as soon as it had listed that one.
@@ -127,6 +127,19 @@ impl Cluster {
     /// Returns whether every thread of the server is drained or stopped, and its vote has nowhere to go.
     pub fn must_exit_with_vote(&self) -> bool {
         self.outbox.registry.may_exit && self.is_vote_immovable()
+    }
+
+    /// Returns whether thread 0, which carries the registry's datagrams, has exited with the server's vote. No other thread
+    /// can then give that vote up, even if servers return.
+    pub fn has_first_thread_left_with_vote(&self) -> bool {
+        let first_node_id = NodeId { thread_index: 0, ..self.state.local.id.node_id };
+        let has_left = |entry: &ViewEntry| {
+            let is_same_run = entry.member.id.boot_id.derive_thread_boot(self.state.local.id.node_id.thread_index)
+                == self.state.local.id.boot_id;
+            is_same_run && entry.state == NodeState::Down && !entry.has_failed
+        };
+        self.get_registry_status().is_some_and(|status| status.needs_leave_confirmation)
+            && self.state.membership.get_view().get_entry(first_node_id).is_some_and(has_left)
     }
 
     /// Announces that this node is about to exit. `is_drained` says that no room needs a replica that is still here.

@@ -263,6 +263,11 @@ impl Server {
         self.settings.bootstrap_server == Some(self.index)
     }
 
+    #[cfg(test)]
+    pub fn begin_thread_drain(&mut self, thread_index: usize, now_us: u64) {
+        self.threads[thread_index].begin_drain(self.clock, now_us);
+    }
+
     fn begin_drain(&mut self, now_us: u64) {
         for thread in &mut self.threads {
             set_trace_context(now_us, Some(thread.member.id.node_id));

@@ -4,7 +4,7 @@ use framelog_node::DrainError;
 use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, PacketEffect, RemoteSet, ServerAction};
 
 use super::readiness::start_long_matches;
-use super::{SECOND_US, SMALL_ROOM, start_cluster};
+use super::{SECOND_US, SMALL_ROOM, start_cluster, start_edited_cluster};
 use crate::simulation::Simulation;
 
 const DRAIN_TIMEOUT_US: u64 = 25 * SECOND_US;
@@ -130,4 +130,27 @@ fn a_drain_beside_a_dead_server_ends_while_rooms_are_created() {
     simulation.execute_action(3, ServerAction::Kill);
     simulation.run_for_s(10);
     simulation.drain_server(1, 20);
+}
+
+#[test]
+fn a_server_exits_if_others_return_after_only_its_first_thread_has_given_up() {
+    let mut simulation = start_edited_cluster(3, 1, &format!("{SMALL_ROOM}, match_length_s = 1"), |scenario| {
+        scenario.size.single_machine.cores_per_server = Some(2)
+    });
+    simulation.run_for_s(6);
+    (1..3).for_each(|server| simulation.execute_action(server, ServerAction::Terminate));
+    simulation.servers[0].begin_thread_drain(0, simulation.now_us);
+    simulation.run_until(simulation.now_us + 700_000);
+    simulation.execute_action(0, ServerAction::Terminate);
+    assert!(
+        simulation.poll_until(3, |simulation| simulation.servers[0]
+            .threads
+            .first()
+            .is_some_and(|thread| thread.exit.is_some()))
+    );
+    for server in 1..3 {
+        simulation.execute_action(server, ServerAction::Kill);
+        simulation.start_server(server, DiskState::Intact);
+    }
+    assert!(simulation.poll_until(30, |simulation| simulation.servers[0].threads.is_empty()), "the drain never ends");
 }
