@@ -11,7 +11,7 @@ use tempfile::TempDir;
 
 use crate::support::{PROGRAM, wait_until};
 
-const API_KEY: &str = "the-key-of-the-test-matchmaker";
+pub const API_KEY: &str = "the-key-of-the-test-matchmaker";
 pub const PEER_PORT: u16 = 7800;
 
 /// A random block of loopback addresses. A host is the last byte of one, and has a data directory and a log.

@@ -1,6 +1,9 @@
 //! Random sequences of an operator's actions. No step may deny a room or give its key a second one, and once every server
 //! that has not handed over runs, no request may be refused.
 
+mod backend;
+mod manual;
+
 use std::collections::BTreeMap;
 use std::thread::sleep;
 use std::time::{Duration, Instant};
