@@ -185,9 +185,9 @@ impl ReplicaManager {
         if !self.drain.is_announced(now_us) || !Replica::is_from_leader(envelope) {
             return false;
         }
-        let node_ids = Replica::list_appended_nodes(envelope);
-        let may_be_member =
-            |suspect_id: MemberId| node_ids.as_ref().is_none_or(|ids| ids.contains(&suspect_id.node_id));
+        // A leader also suspects the earlier boots that its ended rooms name.
+        let member_ids = Replica::list_appended_members(envelope);
+        let may_be_member = |suspect_id: MemberId| member_ids.as_ref().is_none_or(|ids| ids.contains(&suspect_id));
         !self.redundancy.iter_suspects(envelope.sender.id).any(may_be_member)
     }
 

@@ -20,7 +20,7 @@ mod storage;
 mod support;
 mod voting;
 
-use framelog_protocol::{Member, MemberId, NodeId, prefetch, prefetch_prefix};
+use framelog_protocol::{Member, MemberId, prefetch, prefetch_prefix};
 
 pub use self::append_buffer::AppendBuffer;
 pub(crate) use self::attachments::Attachments;
@@ -144,10 +144,10 @@ impl Replica {
         matches!(Message::open(envelope), Some(Message::Append { .. } | Message::Checkpoint { .. }))
     }
 
-    /// Returns the nodes of the configuration that `envelope` appends, if it has one.
-    pub fn list_appended_nodes(envelope: &Envelope) -> Option<Vec<NodeId>> {
+    /// Returns the members of the configuration that `envelope` appends, if it has one.
+    pub fn list_appended_members(envelope: &Envelope) -> Option<Vec<MemberId>> {
         let Message::Append { segment, .. } = Message::open(envelope)? else { return None };
-        Some(segment.control?.configuration.as_ref()?.get_members().map(|member| member.id.node_id).collect())
+        Some(segment.control?.configuration.as_ref()?.get_members().map(|member| member.id).collect())
     }
 
     /// Returns the replica of a node that has just restarted.

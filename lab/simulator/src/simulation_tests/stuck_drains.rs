@@ -1,5 +1,7 @@
 //! Drains with a room that cannot move.
 
+use std::collections::BTreeSet;
+
 use framelog_node::DrainError;
 use framelog_scenario::{DiskState, FaultDirection, Impairment, Impairments, PacketEffect, RemoteSet, ServerAction};
 
@@ -130,6 +132,27 @@ fn a_drain_beside_a_dead_server_ends_while_rooms_are_created() {
     simulation.execute_action(3, ServerAction::Kill);
     simulation.run_for_s(10);
     simulation.drain_server(1, 20);
+}
+
+#[test]
+fn a_draining_server_takes_no_new_room_after_another_has_restarted() {
+    let mut simulation = start_cluster(3, 100, &format!("{SMALL_ROOM}, match_length_s = 2"));
+    simulation.run_for_s(6);
+    simulation.drain_server(0, 20);
+    simulation.start_server(0, DiskState::Intact);
+    assert!(simulation.poll_readiness(0, 20), "{}", simulation.get_readiness_message(0));
+    simulation.run_for_s(1);
+    simulation.execute_action(1, ServerAction::Terminate);
+    let list_rooms = |simulation: &Simulation, server: usize| {
+        let threads = simulation.servers[server].threads.iter();
+        BTreeSet::from_iter(threads.flat_map(|thread| thread.node.get_rooms().map(|(room_id, _)| room_id)))
+    };
+    simulation.run_until(simulation.now_us + 200_000);
+    let earlier_room_ids = list_rooms(&simulation, 2);
+    simulation.run_until(simulation.now_us + 700_000);
+    let new_room_ids = &list_rooms(&simulation, 2) - &earlier_room_ids;
+    assert!(!new_room_ids.is_empty() && !simulation.servers[1].threads.is_empty());
+    assert_eq!(&list_rooms(&simulation, 1) & &new_room_ids, BTreeSet::new());
 }
 
 #[test]
