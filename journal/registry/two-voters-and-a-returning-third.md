@@ -20,4 +20,17 @@ its old disk and a silent second server look the same as a group that those two 
 
 The witness would cover the tester's case, a process that was stopped on a running host. It changes the stored configuration and the recovery's quorum, and so needs the model of epochs first.
 
+## No rule gives both
+
+A and B are the voters, and C is the third.
+
+1. C is gone. A reboots, and A and B must recover without C.
+2. B is cut off, C returns, and A and C commit rooms. Then C is cut off, A reboots with an empty or an old disk, and B returns.
+
+A and B have the same disks and messages in both, and only one disk is damaged. If they go on in the first, they deny the rooms of the second. The witness does not help, because it is the one that is silent.
+The model of epochs has both halves: `reboot_beside_a_dead_voter_blocks` with three voters, and `finds_two_answers_of_three`, which forks once two of them suffice.
+
+So each moment allows only one of the two, and the 60 s choose which: first a restart, which keeps its marker, and then a reboot or a replacement, which does not.
+Shrinking at once [was built for drains](../operations/drain-after-a-crash-during-a-drain.md), and failed three fault tests of the first kind.
+
 **Test.** `known_issue_a_third_server_that_returns_after_a_minute_restores_the_majority`.
