@@ -79,3 +79,21 @@ fn rooms_return_after_a_failover_in_a_reconnect_storm() {
     assert_metric_at_most(&outcome, "stall_max_ms", 800.0);
     assert!(outcome.servers.0.iter().all(|server| server.link_drops_per_s == 0.0), "{}", outcome.servers);
 }
+
+#[test]
+#[ignore = "simulates 30 servers for 14 s"]
+#[should_panic(expected = "the impaired server has too many peers")]
+fn known_issue_a_server_that_suspects_most_peers_gains_no_further_ones() {
+    let loss = "{ at_s = 1, kind = 'packet_loss', target = 'random:1', expect = 'degraded', loss_probability = 0.85 }";
+    let mut scenario = create_scenario(30, 12, loss);
+    (scenario.simulated_machines.colocated_players, scenario.infrastructure.zones) = (true, 3);
+    (scenario.size.single_machine.rooms, scenario.rooms.load_curve) = (150, Default::default());
+    (scenario.room_classes[0].match_length_s, scenario.room_classes[0].start_at_warmup) = (3.0.into(), false);
+    for seed in 7..11 {
+        let outcome = run_scenario(&Scenario { seed, ..scenario.clone() }, &RunOptions::default(), |_, _| {}).unwrap();
+        let peer_counts = Vec::from_iter(outcome.servers.0[..30].iter().map(|server| server.peer_count));
+        let max_count = peer_counts.iter().sum::<usize>() * 5 / (4 * 30);
+        let impaired_count = peer_counts[outcome.report.faults[0].targets[0]];
+        assert!(impaired_count <= max_count, "the impaired server has too many peers: {peer_counts:?}");
+    }
+}
