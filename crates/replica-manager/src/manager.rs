@@ -147,7 +147,7 @@ impl ReplicaManager {
     /// `lateness_us` is the event loop's greatest lateness since the previous call.
     pub fn balance_leadership(&mut self, view: NodeView, cluster: &mut Cluster, lateness_us: u64) -> Vec<Action> {
         let is_congested = view.health.is_congested(view.now_us) && view.detector.is_ill_health_rare(view.now_us, true);
-        let room_limit = self.room_limit.update(view.now_us, is_congested);
+        let room_limit = self.room_limit.update(view.now_us, is_congested || self.redundancy.is_local_link_flapping());
         self.is_at_room_limit = room_limit.is_some_and(|limit| cluster.get_load(&view).led_room_count >= limit);
         self.balance.balance_leadership(view, cluster, lateness_us)
     }
@@ -203,7 +203,7 @@ impl ReplicaManager {
         self.drain.get_interruption()
     }
 
-    /// Returns whether the node has recently been slower than its peers, or leads as many rooms as it may after a full link.
+    /// Returns whether the node has recently been slower than its peers, or leads as many rooms as it may after a full or flapping link.
     pub fn was_recently_slow(&self) -> bool {
         self.balance.was_recently_slow() || self.is_at_room_limit
     }

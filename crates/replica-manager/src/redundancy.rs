@@ -24,6 +24,8 @@ pub const PLAYER_SILENCE_TIMEOUT_US: u64 = 4_000_000;
 const MIN_OUTAGE_US: u64 = 500_000;
 /// That sum falls by one part in this many of the elapsed time, which covers the false alarms of a noisy machine.
 const SILENCE_DECAY_DIVISOR: u64 = 10;
+/// The same sum for the silences of most peers, above which the local node is the one that keeps falling silent.
+const MAX_LOCAL_SILENCE_US: u64 = 3 * MIN_OUTAGE_US;
 /// How long only one server must have stayed before a draining voter counts. By then each confirmation that this voter got
 /// earlier has expired, or it has exited and is suspected.
 const ORDERED_EXIT_DELAY_US: u64 = 4 * REPORT_LIFETIME_US;
@@ -50,6 +52,7 @@ pub(crate) struct Redundancy {
     players_in_contact: FxHashMap<(MemberId, RoomId), (SeatSet, u64)>,
     /// The decaying sum of each peer's short silences, sampled at each report.
     silence_sums_us: FxHashMap<MemberId, u64>,
+    local_silence_sum_us: u64,
     /// When this node last sent its own reports.
     sent_us: u64,
     /// Since when exactly one server is neither down nor draining.
@@ -66,6 +69,11 @@ impl Redundancy {
     pub fn find_disconnection_us(&self, summary: RoomSummary, voter_id: MemberId) -> Option<u64> {
         let links = summary.get_replica().get_members().flat_map(|other| [(voter_id, other.id), (other.id, voter_id)]);
         links.filter_map(|link| Some(self.suspicions.get(&link)?.start)).min()
+    }
+
+    /// Returns whether this node keeps losing most of its peers briefly.
+    pub fn is_local_link_flapping(&self) -> bool {
+        self.local_silence_sum_us > MAX_LOCAL_SILENCE_US
     }
 
     /// Returns how many reports name a link of `member_id`.
@@ -268,8 +276,15 @@ impl Redundancy {
         let is_remote_fault = collect_servers(&suspects).difference(&live_servers).count() <= live_servers.len();
         // A failover congests the link of colocated players, so one silence of their server causes the next ones.
         let is_counted = |peer: &&&Peer| is_remote_fault && !peer.condition.is_draining && !peer.has_colocated_players;
+        let decay_us = REPORT_INTERVAL_US / SILENCE_DECAY_DIVISOR;
+        let is_recent =
+            |peer: &&Peer| peer.suspected_since_us.is_some_and(|since_us| now_us < since_us + MIN_OUTAGE_US);
+        let is_short_local_silence =
+            !is_remote_fault && !view.transport.has_colocated_players() && suspects.iter().any(is_recent);
+        self.local_silence_sum_us = self.local_silence_sum_us.saturating_sub(decay_us).min(MAX_LOCAL_SILENCE_US)
+            + if is_short_local_silence { REPORT_INTERVAL_US } else { 0 };
         self.silence_sums_us.retain(|_, sum_us| {
-            *sum_us = sum_us.saturating_sub(REPORT_INTERVAL_US / SILENCE_DECAY_DIVISOR);
+            *sum_us = sum_us.saturating_sub(decay_us);
             *sum_us > 0
         });
         for suspect in suspects.iter().filter(is_counted).filter(|suspect| suspect.has_echoed) {

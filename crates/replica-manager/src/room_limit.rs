@@ -1,5 +1,5 @@
-//! How many rooms a node may lead after its link was full. Only load shows whether that has ended, so the node gets rooms
-//! back gradually. See journal/failover/congested-player-path.md.
+//! How many rooms a node may lead after its link was full or flapping. Only rooms show whether that has ended, so the node
+//! gets them back gradually. See journal/failover/congested-player-path.md.
 
 /// The node gets no room for this long, like a leader that its players did not reach.
 const DELAY_US: u64 = 30_000_000;
@@ -14,8 +14,8 @@ pub(crate) struct RoomLimit {
 
 impl RoomLimit {
     /// Returns the limit, if there is one.
-    pub fn update(&mut self, now_us: u64, is_congested: bool) -> Option<u32> {
-        if is_congested {
+    pub fn update(&mut self, now_us: u64, has_symptom: bool) -> Option<u32> {
+        if has_symptom {
             self.start_us = Some(now_us + DELAY_US);
         }
         let Some(elapsed_us) = now_us.checked_sub(self.start_us?) else { return Some(0) };

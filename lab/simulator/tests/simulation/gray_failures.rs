@@ -122,6 +122,18 @@ fn replicas_leave_a_server_that_keeps_falling_silent_before_another_one_dies() {
 }
 
 #[test]
+fn a_server_that_keeps_falling_silent_leads_no_new_rooms() {
+    let fault = "{ at_s = 1, target = 'zone:0', expect = 'failover', kind = 'partition', duration_s = 0.4, repeat_count = 24, repeat_interval_s = 1.2 }";
+    let mut scenario = create_scenario(5, 30, fault);
+    (scenario.size.single_machine.rooms, scenario.rooms.load_curve) = (24, Default::default());
+    (scenario.room_classes[0].match_length_s, scenario.room_classes[0].start_at_warmup) = (4.0.into(), false);
+    let report = simulate_without_violation(&scenario).report;
+    let affected_counts =
+        Vec::from_iter(report.faults.iter().map(|fault| fault.metrics.get("affected_rooms").unwrap()));
+    assert_eq!(affected_counts[12..], [0.0; 12], "{affected_counts:?}");
+}
+
+#[test]
 fn a_partition_between_two_servers_stalls_no_room() {
     let faults =
         r#"{ at_s = 1, kind = "partition", target = "zone:0", peer = "zone:1", expect = "failover", duration_s = 4 }"#;
