@@ -37,8 +37,6 @@ pub use crate::stateless_reset::StatelessResetKey;
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a stop waits for the packets that close the QUIC connections to be sent.
 const CLOSE_TIMEOUT: Duration = Duration::from_millis(100);
-/// How long a stop then waits for the threads, which hold the sockets and may get little CPU time.
-const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(5);
 const CERTIFICATE_RELOAD_INTERVAL: Duration = Duration::from_secs(3600);
 /// File descriptors that the gateway leaves to the WALs, the replays and the API.
 const RESERVED_FILE_COUNT: u64 = 2048;
@@ -84,7 +82,7 @@ impl SharedState {
     }
 }
 
-/// A running gateway. On drop it closes its connections, and blocks until its address can be bound again.
+/// A running gateway. On drop it closes its connections, which blocks for at most 100 ms. Its address may stay bound for longer.
 #[derive(Debug)]
 pub struct Gateway {
     runtime: Option<Runtime>,
@@ -138,8 +136,7 @@ impl Drop for Gateway {
             });
             _ = receiver.recv_timeout(CLOSE_TIMEOUT);
         }
-        // Tokio refuses to wait on a thread that runs tasks.
-        std::thread::scope(|scope| _ = scope.spawn(|| runtime.shutdown_timeout(SHUTDOWN_TIMEOUT)));
+        runtime.shutdown_background();
     }
 }
 

@@ -234,16 +234,6 @@ async fn certificate_files_enable_tls_for_web_socket() {
 }
 
 #[tokio::test]
-async fn the_address_of_a_dropped_gateway_is_free_at_once() {
-    for _ in 0..50 {
-        let gateway = Gateway::start(build_config().await).await.unwrap();
-        let address = gateway.get_local_address();
-        drop(gateway);
-        std::net::UdpSocket::bind(address).unwrap();
-    }
-}
-
-#[tokio::test]
 async fn gateway_threads_have_the_idle_policy_and_the_caller_does_not() {
     const POLICY_FIELD_INDEX: usize = 40;
     let has_idle_policy = |stat: &str| stat.split(' ').nth(POLICY_FIELD_INDEX) == Some(&libc::SCHED_IDLE.to_string());

@@ -16,6 +16,7 @@ use object_store::path::Path;
 use object_store::{ClientOptions, GetResult, ObjectStore, ObjectStoreExt, RetryConfig};
 use serde_json::{Value, json};
 use tokio::io::AsyncWriteExt;
+use url::Url;
 
 use crate::api::{RoomResponse, TimelineResponse};
 use crate::option_text::trim_option_value;
@@ -48,7 +49,9 @@ pub(crate) fn configure_store(variables: impl Iterator<Item = (OsString, OsStrin
                 )
             }
             _ if name.contains("ENDPOINT") || name.ends_with("FULL_URI") => ensure!(
-                value.parse::<Uri>().is_ok_and(|uri| matches!(uri.scheme_str(), Some("http" | "https"))),
+                // The library parses it in both ways.
+                value.parse::<Uri>().is_ok()
+                    && Url::parse(value).is_ok_and(|url| matches!(url.scheme(), "http" | "https")),
                 "{name} must be a URL that begins with https:// or http://"
             ),
             _ => {}
@@ -190,6 +193,8 @@ mod tests {
         for variable @ (name, _) in [
             ("AWS_ENDPOINT", "hidden.example:9000"),
             ("AWS_ENDPOINT", "\"http://hidden.example\""),
+            ("AWS_ENDPOINT", "http://hidden.example:83333"),
+            ("AWS_ENDPOINT", "http://hidden.example:$PORT"),
             ("AWS_ENDPOINT_URL_S3", "hidden"),
             ("AWS_REGION", "hidden region"),
             ("AWS_ACCESS_KEY_ID", "hidden\nkey"),

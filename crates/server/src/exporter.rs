@@ -16,8 +16,9 @@ use crate::thread_handle::ThreadHandle;
 
 /// The most rooms of one thread that are uploaded at the same time.
 const BATCH_SIZE: usize = 32;
-/// Uploads share their link with those of the other servers, and all fail if it makes each outlast the store's timeout.
-const TARGET_BATCH_DURATION: Duration = Duration::from_secs(5);
+/// Uploads share their link with those of the other servers, and all fail if it makes each outlast the store's timeout of
+/// 30 s. So batches shrink once they take longer than this, and grow while twice their size would not.
+const MAX_BATCH_DURATION: Duration = Duration::from_secs(20);
 const PASS_INTERVAL: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(30);
 
@@ -43,10 +44,13 @@ pub(crate) async fn export_records(
     }
 }
 
-/// Returns the size of the next batch, after one of `room_count` rooms has taken `duration`.
-fn adjust_batch_size(batch_size: usize, room_count: usize, duration: Duration) -> usize {
-    let timely_count = (room_count as f64 * TARGET_BATCH_DURATION.div_duration_f64(duration)) as usize;
-    if room_count == 0 { batch_size } else { timely_count.clamp(1, BATCH_SIZE.min(2 * batch_size)) }
+/// Returns the size of the next batch, after one has taken `duration`.
+fn adjust_batch_size(batch_size: usize, duration: Duration) -> usize {
+    match duration {
+        _ if duration > MAX_BATCH_DURATION => batch_size.div_ceil(4),
+        _ if duration < MAX_BATCH_DURATION / 2 => BATCH_SIZE.min(2 * batch_size),
+        _ => batch_size,
+    }
 }
 
 /// Makes one pass over the unexported records, oldest first, and returns its last error. It ends early if the store is down.
@@ -60,7 +64,7 @@ async fn export_thread(
     while let limit = *batch_size
         && let Some(batch) = thread.call_node(move |node| node.get_cluster().list_exports(cursor, limit)).await
     {
-        let (start, room_count) = (Instant::now(), batch.rooms.len());
+        let (start, is_empty) = (Instant::now(), batch.rooms.is_empty());
         let exports = batch.rooms.into_iter().map(|(room, replay)| async {
             let room_id = room.room_id;
             bucket.export_room(room, replay, file_system.clone()).await.map(|()| room_id)
@@ -75,7 +79,7 @@ async fn export_thread(
                 }
             }
         }
-        *batch_size = adjust_batch_size(limit, room_count, start.elapsed());
+        *batch_size = if is_empty { limit } else { adjust_batch_size(limit, start.elapsed()) };
         let is_store_down = room_ids.is_empty() && store_error_count > 0;
         thread
             .call_node(|node| room_ids.into_iter().for_each(|room_id| node.get_cluster().mark_exported(room_id)))
@@ -95,15 +99,16 @@ mod tests {
     #[test]
     fn batches_shrink_until_they_beat_the_timeout_and_grow_on_a_fast_link() {
         let timeout = Duration::from_secs(30);
-        for (room_duration_ms, expected_size) in [(10, 32), (500, 10), (3600, 1), (25_000, 1)] {
+        for (latency_ms, room_duration_ms, expected_size) in
+            [(0, 10, 32), (4500, 10, 32), (0, 3600, 4), (4500, 1000, 8), (0, 25_000, 1)]
+        {
             for mut batch_size in [1, BATCH_SIZE] {
                 for _ in 0..6 {
-                    let duration = Duration::from_millis(room_duration_ms * batch_size as u64).min(timeout);
-                    batch_size = adjust_batch_size(batch_size, batch_size, duration);
+                    let duration = Duration::from_millis(latency_ms + room_duration_ms * batch_size as u64);
+                    batch_size = adjust_batch_size(batch_size, duration.min(timeout));
                 }
-                assert_eq!(batch_size, expected_size, "{room_duration_ms} ms");
+                assert_eq!(batch_size, expected_size, "{latency_ms} ms and {room_duration_ms} ms for each room");
             }
         }
-        assert_eq!(adjust_batch_size(4, 0, Duration::ZERO), 4);
     }
 }

@@ -81,7 +81,11 @@ pub async fn serve(
     io_factory: Arc<dyn IoFactory>,
     mut wait_for_stop_request: impl AsyncFnMut(),
 ) -> Result<()> {
-    while serve_until_exit(config.clone(), io_factory.clone(), &mut wait_for_stop_request).await? == Exit::Restart {
+    // It outlasts a restart, because its threads have too low a priority to free its address in time.
+    let mut gateway = None;
+    while serve_until_exit(config.clone(), io_factory.clone(), &mut gateway, &mut wait_for_stop_request).await?
+        == Exit::Restart
+    {
         tracing::info!("the drain is cancelled, so the server starts again from its disk");
     }
     Ok(())
@@ -90,6 +94,7 @@ pub async fn serve(
 async fn serve_until_exit(
     config: ServerConfig,
     io_factory: Arc<dyn IoFactory>,
+    gateway: &mut Option<Gateway>,
     mut wait_for_stop_request: impl AsyncFnMut(),
 ) -> Result<Exit> {
     let marker_directory = MarkerDirectory::open(config.marker_directory.as_deref(), config.server_id)?;
@@ -131,14 +136,9 @@ async fn serve_until_exit(
     let config = &context.config;
     let quarantines = context.data_directory.list_quarantines()?;
 
-    let gateway = match config.gateway.clone() {
-        Some(mut gateway_config) => {
-            // A reload may have changed the paths before an undrain.
-            gateway_config.certificate_files.clone_from(&config.credentials.get_current().gateway_certificate_files);
-            Some(Gateway::start(gateway_config).await?)
-        }
-        None => None,
-    };
+    if let (None, Some(gateway_config)) = (&gateway, &config.gateway) {
+        *gateway = Some(Gateway::start(gateway_config.clone()).await?);
+    }
     let (failure_sender, mut failures) = mpsc::unbounded_channel();
     let threads = start_threads(&context, sockets, Spawner(failure_sender))?;
     tracing::info!(

@@ -127,8 +127,9 @@ fn server_is_drained_undrained_and_told_from_a_lost_one() {
 }
 
 #[test]
-fn undrain_waits_for_a_slow_disk() {
-    let options = ClusterOptions { emulation: Some(Emulation::default()), ..ClusterOptions::new(PROGRAM, 3) };
+fn undrain_waits_for_a_slow_disk_and_keeps_the_gateway() {
+    let options =
+        ClusterOptions { emulation: Some(Emulation::default()), has_gateways: true, ..ClusterOptions::new(PROGRAM, 3) };
     let mut cluster = LocalCluster::start(options).unwrap();
     let mut live_match = LiveMatch::start(&cluster);
     cluster.set_impairments(1, Impairments(vec![Impairment::SlowDisk { fsync_ms: 2500.0.into() }]));
@@ -136,8 +137,10 @@ fn undrain_waits_for_a_slow_disk() {
     assert_command_output(&cluster, 1, "server drain 1 --force", (0, "Server 1 is draining"));
     assert_command_output(&cluster, 1, "server undrain 1", (0, "returns to service"));
     cluster.set_impairments(1, Impairments::default());
-    let count_starts = || std::fs::read_to_string(cluster.get_log_path(1)).unwrap().matches(" started ").count();
-    live_match.play_until("the server starts again", || count_starts() == 2);
+    let count_lines = |text: &str| std::fs::read_to_string(cluster.get_log_path(1)).unwrap().matches(text).count();
+    live_match.play_until("the server starts again", || count_lines(" started server_id") == 2);
+    assert_eq!(count_lines("started the gateway"), 1);
+    std::net::TcpStream::connect(cluster.get_gateway_address(1)).unwrap();
     live_match.play_until("the server runs", || get_server(&cluster, 0, 1)["state"] == "running");
 }
 

@@ -1,5 +1,6 @@
 //! Results and replays in a real S3 service. It needs SeaweedFS's `weed` on the path, and a network namespace of its own.
 
+use std::fs::File;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
@@ -12,6 +13,14 @@ const ENDPOINT: &str = "http://127.0.0.1:8333";
 const ACCESS_KEY_ID: &str = "test-access-key";
 const SECRET_ACCESS_KEY: &str = "test-secret-key";
 const RETENTION: Duration = Duration::from_secs(60);
+
+/// Returns a lock that a test must hold while it has a store. `weed` binds Unix sockets at fixed paths in `/tmp`, which
+/// network namespaces share.
+fn lock_store() -> File {
+    let file = File::create("/tmp/framelog-weed.lock").unwrap();
+    file.lock().unwrap();
+    file
+}
 
 /// The first upload creates the bucket.
 fn start_store(directory: &Path) -> ChildProcess {
@@ -63,7 +72,7 @@ fn get_error_code(cluster: &LocalCluster, room_id: &str) -> Value {
 #[test]
 #[ignore = "takes two minutes, and needs weed"]
 fn store_is_down_for_longer_than_the_retention_and_then_all_servers_are_wiped() {
-    let directory = tempfile::tempdir().unwrap();
+    let (_lock, directory) = (lock_store(), tempfile::tempdir().unwrap());
     let store = start_store(directory.path());
     let mut cluster = start_servers_with_store(3);
     let mut rooms = create_ended_rooms(&cluster, 10);
@@ -104,7 +113,7 @@ fn store_is_down_for_longer_than_the_retention_and_then_all_servers_are_wiped() 
 #[test]
 #[ignore = "needs weed"]
 fn the_feed_delivers_an_exported_result_whose_three_disks_are_lost() {
-    let directory = tempfile::tempdir().unwrap();
+    let (_lock, directory) = (lock_store(), tempfile::tempdir().unwrap());
     let store = start_store(directory.path());
     let mut cluster = start_servers_with_store(6);
     let api = Api::new(&cluster);
