@@ -172,6 +172,14 @@ impl ClockReading {
         Self { room_time_us: tail.get_settings().get_frame_time_us(tail.get_frame_count() + 1), time_us }
     }
 
+    /// Like [`Self::before_next_frame`], but on `schedule` unless room time has stopped. The frames of a quick failover are
+    /// only late, and counting that delay would extend each window at every change of leader.
+    pub fn at_takeover(now_us: u64, schedule: Option<Schedule>, tail: &History) -> Self {
+        let due_us = schedule.map(|schedule| schedule.get_due_us(tail.get_settings(), tail.get_frame_count()));
+        let time_us = due_us.filter(|due_us| (*due_us..due_us + MAX_FRAME_DELAY_US).contains(&now_us));
+        Self::before_next_frame(time_us.unwrap_or(now_us), tail)
+    }
+
     /// Returns the local end of the window that ends at `end_room_time_us`, and started no later than this reading.
     fn convert_window_end(self, end_room_time_us: u64, history: &History) -> u64 {
         self.time_us + end_room_time_us.saturating_sub(self.room_time_us).min(get_window_us(history))

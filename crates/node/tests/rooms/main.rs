@@ -12,6 +12,7 @@ mod match_features;
 mod overload;
 mod reconnect;
 mod recovery;
+mod repeated_cuts;
 mod reports;
 mod results;
 mod segments;

@@ -120,7 +120,7 @@ impl Sequencer {
             report_writer: ReportWriter::new(context, &tail, age_us),
             frames: FrameCloser::new(context, &tail),
             expiry_check: ExpiryCheck::at_takeover(context, &tail),
-            resumed_at: ClockReading::before_next_frame(context.now_us, &tail),
+            resumed_at: ClockReading::at_takeover(context.now_us, *context.schedule, &tail),
             tail,
             clock_drift: None,
             checksums: None,
