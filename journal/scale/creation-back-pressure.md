@@ -54,5 +54,5 @@ The slowed case's mean did not improve, and its run before shared the CPUs with 
 **The cost.** A burst on one server of a large cluster starts with a window of four calls, which doubles about every 30 ms. In an overload, a retry for an existing room can get `too_many_requests` too.
 The 250 machines were not run again, and the rule that made their leader resign for missed size probes is unchanged.
 
-**A replaced assertion.** `new_owners_deny_nothing_for_as_long_as_publications_are_outstanding` took a 503 as proof that its limit on message sizes held publications back. With the window no request gets one, so by inference those were of
-large batches of registry calls. It now compares the new owners' records with their final number, which is 294 of 453. Its checks of the answers are unchanged.
+**A changed test.** `new_owners_deny_nothing_for_as_long_as_publications_are_outstanding` requires a 503 as proof that its limit of 600 bytes holds publications back. With the window no request got one, so by inference those were of
+large batches of registry calls. Counting late records instead was weaker, as a reviewer found. The assertion is back, and the limit is 400 bytes: 82 of 200 inspections then meet a missing record, against none at 600.

@@ -37,24 +37,15 @@ fn new_owners_deny_nothing_for_as_long_as_publications_are_outstanding() {
     let mut network = Network::new(50).with_servers(3);
     let room_ids = create_keyed_rooms(&mut network, 200);
     // Gossip and requests pass, and full batches of publications do not.
-    network.nodes.iter_mut().for_each(|node| node.max_message_bytes = 600);
+    network.nodes.iter_mut().for_each(|node| node.max_message_bytes = 400);
     let mut network = network.with_servers(9);
     for index in 3..8 {
         count_unavailable_answers(&mut network, index, &room_ids);
         network.run_for_ms(5000);
     }
-    count_unavailable_answers(&mut network, 8, &room_ids);
-    let count_new_records = |network: &Network| {
-        network.get_metrics()[3..].iter().map(|metrics| metrics.directory_record_count).sum::<usize>()
-    };
-    let early_count = count_new_records(&network);
+    assert!(count_unavailable_answers(&mut network, 8, &room_ids) > 0, "the publications were not held back");
     network.nodes.iter_mut().for_each(|node| node.max_message_bytes = usize::MAX);
     network.run_for_ms(20_000);
-    let final_count = count_new_records(&network);
-    assert!(
-        10 * early_count < 9 * final_count,
-        "the publications were not held back: {early_count} of {final_count} records"
-    );
     assert_eq!(count_unavailable_answers(&mut network, 9, &room_ids), 0);
     assert_eq!(network.call_api(10, ApiRequest::InspectRoom { room_id: RoomId(7) }), NOT_FOUND);
 }
