@@ -38,6 +38,15 @@ impl DownlinkMonitor {
         std::mem::take(&mut self.needs_other_replica)
     }
 
+    /// Returns whether the backlog has grown through a period, or by `max_growth_count` entries in the current one.
+    #[cfg(feature = "udp")]
+    pub fn is_falling_behind(&self, backlog_count: u32, max_growth_count: u32) -> bool {
+        self.period.is_some_and(|period| {
+            let growth_count = backlog_count.saturating_sub(period.start_backlog_count);
+            (period.growth_count > 0 && growth_count > 0) || growth_count >= max_growth_count.max(MIN_BACKLOG_COUNT)
+        })
+    }
+
     /// Excludes `stall_us` in which the game did not run, and the `frame_count` frames that the room confirmed in it.
     pub fn discount_stall(&mut self, stall_us: u64, frame_count: u32) {
         if let Some(period) = &mut self.period {
@@ -88,6 +97,20 @@ mod tests {
             let length = entries_per_s * time_s;
             monitor.handle_span(u64::from(time_s) * 1_000_000, length, 1000 + 60 * time_s - length, 0)
         })
+    }
+
+    #[test]
+    #[cfg(feature = "udp")]
+    fn stream_falls_behind_long_before_it_is_too_slow_but_not_in_a_catch_up() {
+        for (entries_per_s, expected_s) in [(0, Some(1)), (30, Some(2)), (55, Some(5)), (60, None), (70, None)] {
+            let mut monitor = DownlinkMonitor::default();
+            let behind_s = (0..60).find(|&time_s| {
+                let backlog_count = 1000 + 60 * time_s - entries_per_s * time_s;
+                monitor.handle_span(u64::from(time_s) * 1_000_000, entries_per_s * time_s, backlog_count, 0);
+                monitor.is_falling_behind(backlog_count, 60)
+            });
+            assert_eq!(behind_s, expected_s, "entries_per_s = {entries_per_s}");
+        }
     }
 
     #[test]

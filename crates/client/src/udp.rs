@@ -167,8 +167,8 @@ impl UdpSession {
 
     fn receive_datagrams(&mut self) {
         let now_us = self.get_now_us();
-        let has_udp_datagram = self.sockets.receive_datagrams(now_us, &mut self.session);
-        self.fallback.receive_datagrams(now_us, has_udp_datagram, &mut self.session);
+        let udp_byte_count = self.sockets.receive_datagrams(now_us, &mut self.session);
+        self.fallback.receive_datagrams(now_us, udp_byte_count, &mut self.session);
         if self.fallback.take_socket_renewal(now_us, &self.session) {
             self.sockets.close_own_sockets();
         }

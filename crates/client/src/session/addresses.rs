@@ -65,6 +65,10 @@ impl Session {
         self.connections.get_token()
     }
 
+    pub(crate) fn is_stream_falling_behind(&self) -> bool {
+        self.downlink_monitor.is_falling_behind(self.log.get_backlog_count(), self.settings.tick_hz)
+    }
+
     pub(crate) fn set_transport(&mut self, transport: Transport) {
         self.transport = transport;
     }

@@ -1,6 +1,6 @@
 //! WebSockets to the servers' gateways, for a network that blocks UDP. See `journal/browsers/native-websocket.md`.
 //!
-//! They open when no server answers, and carry a copy of each datagram. UDP is never stopped, so the session's own
+//! They open when no server answers or the stream falls behind, and carry a copy of each datagram. UDP is never stopped, so the session's own
 //! traffic shows when it works again. The WebSockets then close, after a delay that grows with each failure of UDP.
 
 use std::net::SocketAddr;
@@ -56,20 +56,20 @@ impl Connection {
         }
     }
 
-    /// Returns whether a datagram has arrived.
-    fn receive_datagrams(&mut self, now_us: u64, session: &mut Session) -> bool {
+    /// Returns the bytes that have arrived.
+    fn receive_datagrams(&mut self, now_us: u64, session: &mut Session) -> usize {
         if let Some(handshake) = self.handshake.take_if(|handshake| handshake.is_finished()) {
             (self.socket, self.active_us) = (handshake.finish(), now_us);
             self.socket.take_if(|socket| !self.early_datagrams.drain(..).all(|bytes| socket.send_datagram(&bytes)));
         }
-        let mut has_datagram = false;
+        let mut byte_count = 0;
         self.socket.take_if(|socket| {
             !socket.receive_datagrams(|datagram| {
+                (byte_count, self.active_us) = (byte_count + datagram.len(), now_us);
                 session.handle_datagram(now_us, self.destination, datagram);
-                (has_datagram, self.active_us) = (true, now_us);
             })
         });
-        has_datagram
+        byte_count
     }
 }
 
@@ -82,20 +82,56 @@ fn find_endpoint(session: &Session, destination: SocketAddr) -> Option<Endpoint>
     })
 }
 
+/// Compares UDP with the WebSockets, to which the servers send the same datagrams.
+#[derive(Debug, Default)]
+struct UdpTrial {
+    /// The time from which UDP has been answered about as recently as the WebSockets.
+    start_us: Option<u64>,
+    received_us: u64,
+    udp_byte_count: usize,
+    web_socket_byte_count: usize,
+}
+
+impl UdpTrial {
+    /// Takes in the bytes of one read, and returns whether UDP has carried at least half of the stream for `duration_us`.
+    fn record_bytes(
+        &mut self,
+        now_us: u64,
+        udp_byte_count: usize,
+        web_socket_byte_count: usize,
+        duration_us: u64,
+    ) -> bool {
+        if udp_byte_count > 0 && self.start_us.is_none() {
+            *self = Self { start_us: Some(now_us), ..Self::default() };
+        }
+        self.udp_byte_count += udp_byte_count;
+        self.web_socket_byte_count += web_socket_byte_count;
+        if udp_byte_count == 0 {
+            self.start_us.take_if(|_| web_socket_byte_count > 0 && now_us >= self.received_us + MAX_UDP_LAG_US);
+            return false;
+        }
+        self.received_us = now_us;
+        self.start_us.take_if(|start_us| now_us >= *start_us + duration_us).is_some()
+            && 2 * self.udp_byte_count >= self.web_socket_byte_count
+    }
+}
+
+fn has_udp_failed(session: &Session) -> bool {
+    session.get_silence_us() >= OPEN_DELAY_US || session.is_stream_falling_behind()
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Fallback {
     /// Empty while UDP works.
     connections: Vec<Connection>,
     return_delay_us: u64,
-    /// The time from which UDP has been answered about as recently as the WebSockets.
-    udp_start_us: Option<u64>,
-    udp_received_us: u64,
+    udp_trial: UdpTrial,
     renewal_us: u64,
 }
 
 impl Fallback {
     pub fn send_datagrams(&mut self, now_us: u64, datagrams: &DatagramQueue, session: &Session) {
-        let is_needed = session.get_transport() == Transport::WebSocket || session.get_silence_us() >= OPEN_DELAY_US;
+        let is_needed = session.get_transport() == Transport::WebSocket || has_udp_failed(session);
         if !is_needed || session.get_token().gateway_ports.is_none() {
             return self.connections.clear();
         }
@@ -115,28 +151,26 @@ impl Fallback {
     }
 
     /// Reads the WebSockets after the UDP sockets, and chooses the session's transport.
-    pub fn receive_datagrams(&mut self, now_us: u64, has_udp_datagram: bool, session: &mut Session) {
+    pub fn receive_datagrams(&mut self, now_us: u64, udp_byte_count: usize, session: &mut Session) {
         // UDP has ended the silence first, as after an outage.
-        if session.get_transport() == Transport::Udp && session.get_silence_us() < OPEN_DELAY_US {
+        if session.get_transport() == Transport::Udp && !has_udp_failed(session) {
             return self.connections.clear();
         }
-        let mut has_datagram = false;
-        self.connections
-            .iter_mut()
-            .for_each(|connection| has_datagram |= connection.receive_datagrams(now_us, session));
+        let byte_count =
+            self.connections.iter_mut().map(|connection| connection.receive_datagrams(now_us, session)).sum();
         if session.get_transport() == Transport::Udp {
-            if has_datagram && session.get_silence_us() < OPEN_DELAY_US {
+            if byte_count > 0 && session.get_silence_us() < OPEN_DELAY_US {
                 session.set_transport(Transport::WebSocket);
                 self.return_delay_us = (2 * self.return_delay_us).clamp(MIN_RETURN_DELAY_US, MAX_RETURN_DELAY_US);
-                (self.udp_start_us, self.renewal_us) = (None, now_us + SOCKET_RENEWAL_INTERVAL_US);
+                (self.udp_trial, self.renewal_us) = (UdpTrial::default(), now_us + SOCKET_RENEWAL_INTERVAL_US);
             }
-        } else if has_udp_datagram {
-            (self.udp_received_us, self.renewal_us) = (now_us, now_us + SOCKET_RENEWAL_INTERVAL_US);
-            if now_us >= *self.udp_start_us.get_or_insert(now_us) + self.return_delay_us {
-                session.set_transport(Transport::Udp);
-            }
-        } else if has_datagram && now_us >= self.udp_received_us + MAX_UDP_LAG_US {
-            self.udp_start_us = None;
+            return;
+        }
+        if udp_byte_count > 0 {
+            self.renewal_us = now_us + SOCKET_RENEWAL_INTERVAL_US;
+        }
+        if self.udp_trial.record_bytes(now_us, udp_byte_count, byte_count, self.return_delay_us) {
+            session.set_transport(Transport::Udp);
         }
     }
 
@@ -147,5 +181,25 @@ impl Fallback {
             self.renewal_us = now_us + SOCKET_RENEWAL_INTERVAL_US;
         }
         is_due
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn udp_passes_its_trial_only_if_it_carries_half_of_the_stream() {
+        let find_return_ms = |get_udp_byte_count: fn(u64) -> usize| {
+            let mut trial = UdpTrial::default();
+            let mut times_ms = (0..20_000).step_by(20);
+            times_ms.find(|&time_ms| {
+                trial.record_bytes(time_ms * 1000, get_udp_byte_count(time_ms), 100, MIN_RETURN_DELAY_US)
+            })
+        };
+        assert_eq!(find_return_ms(|time_ms| if time_ms % 100 == 20 { 0 } else { 100 }), Some(2000));
+        assert_eq!(find_return_ms(|time_ms| if time_ms % 100 == 0 { 100 } else { 0 }), None);
+        assert_eq!(find_return_ms(|_| 30), None);
+        assert_eq!(find_return_ms(|time_ms| if time_ms < 10_000 { 10 } else { 100 }), Some(12_100));
     }
 }

@@ -48,29 +48,29 @@ impl Socket {
         })
     }
 
-    /// Passes the queued datagrams to `session`, and the source of each to `handle_source`. Returns whether a server sent any.
+    /// Passes the queued datagrams to `session`, and the source of each to `handle_source`. Returns the bytes from servers.
     pub fn receive_datagrams(
         &self,
         now_us: u64,
         session: &mut Session,
         mut handle_source: impl FnMut(SocketAddr),
-    ) -> bool {
-        let Some(socket) = &self.0 else { return false };
-        let (mut buffer, mut has_datagram) = ([0; MAX_DATAGRAM_BYTES], false);
+    ) -> usize {
+        let Some(socket) = &self.0 else { return 0 };
+        let (mut buffer, mut server_byte_count) = ([0; MAX_DATAGRAM_BYTES], 0);
         for _ in 0..MAX_RECEIVE_COUNT {
             match timestamps::receive_datagram(socket, &mut buffer) {
                 Ok((byte_count, source, queue_delay)) => {
                     let queue_delay_us = queue_delay.as_micros() as u64;
                     session.handle_queued_datagram(now_us, queue_delay_us, source, &mut buffer[..byte_count]);
                     handle_source(source);
-                    has_datagram = has_datagram || session.find_silence_us(source).is_some();
+                    server_byte_count += session.find_silence_us(source).map_or(0, |_| byte_count);
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => break,
                 // Some systems report an ICMP error for an earlier datagram here.
                 Err(_) => {}
             }
         }
-        has_datagram
+        server_byte_count
     }
 }
 

@@ -51,10 +51,10 @@ impl Flow {
         }
     }
 
-    /// Returns whether the flow's own socket has had a datagram.
-    fn receive_datagrams(&mut self, now_us: u64, session: &mut Session) -> bool {
-        let has_datagram = (self.socket.as_ref())
-            .is_some_and(|socket| socket.receive_datagrams(now_us, session, |_| self.received_us = Some(now_us)));
+    /// Returns the bytes that the flow's own socket has had.
+    fn receive_datagrams(&mut self, now_us: u64, session: &mut Session) -> usize {
+        let byte_count = (self.socket.as_ref())
+            .map_or(0, |socket| socket.receive_datagrams(now_us, session, |_| self.received_us = Some(now_us)));
         if let Some(candidate) = &mut self.candidate {
             candidate.socket.receive_datagrams(now_us, session, |_| candidate.received_us = Some(now_us));
         }
@@ -63,7 +63,7 @@ impl Flow {
         {
             self.socket = Some(candidate.socket);
         }
-        has_datagram
+        byte_count
     }
 }
 
@@ -115,23 +115,23 @@ impl SocketSet {
         (self.shared_sockets, self.flows) = Default::default();
     }
 
-    /// Returns whether a server's datagram has arrived.
-    pub fn receive_datagrams(&mut self, now_us: u64, session: &mut Session) -> bool {
-        let mut has_datagram = false;
+    /// Returns the bytes that have arrived from the servers.
+    pub fn receive_datagrams(&mut self, now_us: u64, session: &mut Session) -> usize {
+        let mut byte_count = 0;
         for socket in &self.shared_sockets {
-            has_datagram |= socket.receive_datagrams(now_us, session, |source| {
+            byte_count += socket.receive_datagrams(now_us, session, |source| {
                 let flows = self.flows.iter_mut().filter(|flow| flow.destination == source && flow.socket.is_none());
                 flows.for_each(|flow| flow.received_us = Some(now_us));
             });
         }
         if let Some(path) = &self.second_path {
-            has_datagram |= path.socket.receive_datagrams(now_us, session, drop);
+            byte_count += path.socket.receive_datagrams(now_us, session, drop);
         }
         self.flows.retain_mut(|flow| {
-            has_datagram |= flow.receive_datagrams(now_us, session);
+            byte_count += flow.receive_datagrams(now_us, session);
             (flow.socket.is_some() || flow.candidate.is_some()) && session.find_silence_us(flow.destination).is_some()
         });
-        has_datagram
+        byte_count
     }
 
     /// Sends `datagrams`, and returns the last error.
