@@ -10,6 +10,8 @@ const PRESS_BIT: u8 = 0x80;
 const MIN_LIFETIME_US: u64 = 1_000_000;
 /// At low tick rates the lifetime is 10 ticks, whose length the time synchronization varies.
 const MAX_LIFETIME_TICKS: u64 = 12;
+/// At low render rates it is 10 rendered frames, each as long as the shorter of the last two, and at most a second.
+const LIFETIME_RENDERED_FRAMES: u64 = 10;
 
 pub(crate) fn set_press_bit(input: &mut [u8], is_pressed: bool) {
     input[0] = input[0] & !PRESS_BIT | if is_pressed { PRESS_BIT } else { 0 };
@@ -33,6 +35,8 @@ pub struct PressCounts {
 pub(crate) struct PressChecker {
     max_lifetime_us: u64,
     pressed_us: u64,
+    /// When the previous rendered frame began, and the interval before it.
+    previous_frame: (u64, u64),
     /// The presses that are neither confirmed nor in an unconfirmed frame.
     waiting_count: u64,
     carrying_frames: VecDeque<u32>,
@@ -41,11 +45,20 @@ pub(crate) struct PressChecker {
 impl PressChecker {
     pub fn new(tick_us: u64) -> Self {
         let max_lifetime_us = MIN_LIFETIME_US.max(MAX_LIFETIME_TICKS * tick_us);
-        Self { max_lifetime_us, pressed_us: 0, waiting_count: 0, carrying_frames: VecDeque::new() }
+        Self {
+            max_lifetime_us,
+            pressed_us: 0,
+            previous_frame: (0, 0),
+            waiting_count: 0,
+            carrying_frames: VecDeque::new(),
+        }
     }
 
+    /// Call it once in each rendered frame.
     pub fn expire_presses(&mut self, now_us: u64, counts: &mut PressCounts) {
-        if now_us >= self.pressed_us + self.max_lifetime_us {
+        let interval_us = now_us.saturating_sub(self.previous_frame.0).min(MIN_LIFETIME_US);
+        let render_interval_us = interval_us.min(std::mem::replace(&mut self.previous_frame, (now_us, interval_us)).1);
+        if now_us >= self.pressed_us + self.max_lifetime_us.max(LIFETIME_RENDERED_FRAMES * render_interval_us) {
             counts.expired_count += std::mem::take(&mut self.waiting_count);
         }
     }
@@ -107,6 +120,16 @@ mod tests {
     #[should_panic = "frame 2 lacks an unconfirmed press"]
     fn missed_press_must_be_sampled_again() {
         confirm_first_frame(false).check_sampled_input(MIN_LIFETIME_US - 1, 2, false);
+    }
+
+    #[test]
+    fn press_outlasts_two_hitches_in_a_row() {
+        let mut checker = PressChecker::new(16_667);
+        checker.add_press(0);
+        [0, 600_000, 1_200_000]
+            .into_iter()
+            .for_each(|now_us| checker.expire_presses(now_us, &mut PressCounts::default()));
+        checker.check_sampled_input(1_200_000, 0, true);
     }
 
     #[test]
