@@ -132,6 +132,17 @@ fn outage_in_a_pause_outlasts_the_pause_timeout() {
 }
 
 #[test]
+#[should_panic(expected = "the session has given up a seat that the room keeps")]
+fn known_issue_player_who_is_offline_before_a_pause_times_out() {
+    let mut world = World::with_players(SETTINGS, SessionConfig { pause_timeout_ms: 3000, ..SessionConfig::default() });
+    world.run_for_ms(1500);
+    world.players[1].set_link_up(false);
+    set_paused(&mut world, true);
+    world.run_for_ms(4000);
+    assert!(!world.players[1].session.is_closed(), "the session has given up a seat that the room keeps");
+}
+
+#[test]
 fn paused_session_without_servers_times_out_after_the_longest_pause() {
     let config = SessionConfig { pause_timeout_ms: 1000, ..SessionConfig::default() };
     let mut world = World::with_players(SETTINGS, config);

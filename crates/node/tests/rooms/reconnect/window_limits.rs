@@ -498,3 +498,24 @@ fn window_keeps_both_limits_under_random_faults() {
         assert!(!is_seated_after_random_faults(seed, 21_000, false), "seed {seed}: seated after 21 s");
     }
 }
+
+#[test]
+fn brief_return_during_a_stop_of_all_servers_restarts_the_window_of_a_slow_room() {
+    for (phase_ms, stop_ms) in [(0, 300), (300, 1200), (650, 3000), (900, 700)] {
+        for (absence_ms, is_seated) in [(20_000, true), (22_000, false)] {
+            let mut world = World::with_players(SETTINGS.with_tick_hz(1).with_frame_limit(10_000), Default::default());
+            world.run_for_ms(4000);
+            world.players[0].set_link_up(false);
+            world.run_for_ms(10_000 + phase_ms);
+            world.is_suspended = [true; 3];
+            world.run_for_ms(stop_ms);
+            world.players[0].set_link_up(true);
+            world.run_for_ms(110);
+            world.players[0].set_link_up(false);
+            world.run_for_ms(500);
+            world.is_suspended = [false; 3];
+            let state = reconnect_after(&mut world, absence_ms - 500);
+            assert_eq!(state != SEAT_EXPIRED, is_seated, "phase {phase_ms} ms, stop of {stop_ms} ms, {absence_ms} ms");
+        }
+    }
+}
