@@ -118,9 +118,8 @@ fn a_leave_after_the_last_frame_repeats_its_checksum() {
     }
 }
 
-#[test]
-fn seat_whose_leave_crosses_the_last_frame_is_not_silent() {
-    for (frame_count, has_failover) in (FRAME_LIMIT - 8..=FRAME_LIMIT).flat_map(|count| [(count, false)]) {
+fn assert_leave_crosses_the_last_frame(has_failover: bool) {
+    for frame_count in FRAME_LIMIT - 8..=FRAME_LIMIT {
         let mut world = create_match();
         run_until_frame_count(&mut world, frame_count);
         world.players[3].session.leave();
@@ -129,6 +128,17 @@ fn seat_whose_leave_crosses_the_last_frame_is_not_silent() {
         let room = assert_verdict(&mut world, (Agreed, &[], &[]));
         assert_eq!(room.seats[3], SeatStatus::Left, "{frame_count} frames, has_failover = {has_failover}");
     }
+}
+
+#[test]
+fn seat_whose_leave_crosses_the_last_frame_is_not_silent() {
+    assert_leave_crosses_the_last_frame(false);
+}
+
+#[test]
+#[should_panic(expected = "left == right")]
+fn known_issue_leave_that_is_lost_before_the_last_frame_leaves_a_silent_seat() {
+    assert_leave_crosses_the_last_frame(true);
 }
 
 /// A difference that leaves the XOR of a checksum's halves unchanged.
