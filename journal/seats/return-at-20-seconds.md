@@ -35,3 +35,15 @@ A recovery can also advance room time by a tick, and only its leader knew the re
 **Tests.** `return_at_the_end_of_the_window_keeps_the_seat` was the expected failure, and also requires the refusal after 20.45 s and a tick. `window_keeps_both_limits_under_random_faults` is new.
 Most timely absences of the rooms' tests grew from about 19.4 s to 20.0 s, and both checkers now require a seat until 20.0 s.
 `replica_that_learns_of_a_recovery_late_reports_the_true_age_of_a_return` counted 0.8 s of a recovery's pause as absence. It now counts from the resumption, with 20.0 and 20.5 s instead of 19.4 and 21 s.
+
+## On real processes
+
+40 rooms at 1 to 120 Hz ran with debug assertions on three cores of a busy machine. Players were offline for 19 to 20 s, half of them for exactly 20.0 s, by a blocked link or a suspension.
+
+| Random faults | Returns | Seats lost |
+|---|---|---|
+| Kills, pauses, cuts and damaged disks, before the stored milliseconds | 1,155 | 0 |
+| Stops of all servers | 825 | 0 |
+| Kills, pauses, cuts and damaged disks | 858 | 2 |
+
+Both lost seats were in one room at 1 Hz, after 20.0 s. The record was not kept, so they are undiagnosed. My guess is that the reported contacts were lost with their replicas: the log alone leaves no margin at 1 Hz.
