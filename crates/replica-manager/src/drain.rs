@@ -220,7 +220,7 @@ impl Drain {
             self.build_error(FailureCause::NoServerStays)
         } else if remainder.has_only_registry_role() && cluster.must_exit_with_vote() {
             self.build_error(FailureCause::ImmovableVote)
-        } else if remainder.has_only_registry_role() && cluster.has_first_thread_left_with_vote() {
+        } else if remainder.has_only_registry_role() && cluster.has_thread_left_with_vote() {
             self.build_error(FailureCause::Interrupted)
         } else {
             self.build_error(FailureCause::NoProgress { timeout_us }).filter(|_| idle_us >= timeout_us)

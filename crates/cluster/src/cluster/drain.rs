@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use framelog_metadata::{MemberState, Status};
-use framelog_protocol::{Member, NodeId, RoomId};
+use framelog_protocol::{Member, RoomId};
 
 use super::Cluster;
 use crate::registry::DrainState;
@@ -89,7 +89,9 @@ impl Cluster {
         }
         let is_awaited = !status.is_vote_released || status.leader_id.is_some() && self.state.sweep.is_active();
         // Without a successor the server sends no `Request::Leave`.
-        status.needs_leave_confirmation && !self.has_successors() || is_awaited && !self.is_whole_cluster_leaving()
+        self.has_thread_left_with_vote()
+            || status.needs_leave_confirmation && !self.has_successors()
+            || is_awaited && !self.is_whole_cluster_leaving()
     }
 
     /// Returns whether the server has a vote that no other can take: one server stays, and the rest have left or are lost.
@@ -129,17 +131,17 @@ impl Cluster {
         self.outbox.registry.may_exit && self.is_vote_immovable()
     }
 
-    /// Returns whether thread 0, which carries the registry's datagrams, has exited with the server's vote. No other thread
-    /// can then give that vote up, even if servers return.
-    pub fn has_first_thread_left_with_vote(&self) -> bool {
-        let first_node_id = NodeId { thread_index: 0, ..self.state.local.id.node_id };
+    /// Returns whether another thread has exited with the server's vote. The server can then send no `Request::Leave`,
+    /// even if others return.
+    pub fn has_thread_left_with_vote(&self) -> bool {
+        let get_first_boot_id = |member: &Member| member.id.boot_id.derive_thread_boot(member.id.node_id.thread_index);
         let has_left = |entry: &ViewEntry| {
-            let is_same_run = entry.member.id.boot_id.derive_thread_boot(self.state.local.id.node_id.thread_index)
-                == self.state.local.id.boot_id;
-            is_same_run && entry.state == NodeState::Down && !entry.has_failed
+            get_first_boot_id(&entry.member) == get_first_boot_id(&self.state.local)
+                && entry.state == NodeState::Down
+                && !entry.has_failed
         };
-        self.get_registry_status().is_some_and(|status| status.needs_leave_confirmation)
-            && self.state.membership.get_view().get_entry(first_node_id).is_some_and(has_left)
+        let entries = self.state.membership.get_view().get_server_entries(self.state.local.id.node_id.server_id);
+        self.get_registry_status().is_some_and(|status| status.needs_leave_confirmation) && entries.iter().any(has_left)
     }
 
     /// Announces that this node is about to exit. `is_drained` says that no room needs a replica that is still here.

@@ -157,20 +157,26 @@ fn a_draining_server_takes_no_new_room_after_another_has_restarted() {
 
 #[test]
 fn a_server_exits_if_others_return_after_only_its_first_thread_has_given_up() {
+    check_return_after_a_thread_has_given_up(0);
+}
+
+#[test]
+fn a_server_exits_if_others_return_after_only_its_second_thread_has_given_up() {
+    check_return_after_a_thread_has_given_up(1);
+}
+
+fn check_return_after_a_thread_has_given_up(thread_index: usize) {
     let mut simulation = start_edited_cluster(3, 1, &format!("{SMALL_ROOM}, match_length_s = 1"), |scenario| {
         scenario.size.single_machine.cores_per_server = Some(2)
     });
     simulation.run_for_s(6);
     (1..3).for_each(|server| simulation.execute_action(server, ServerAction::Terminate));
-    simulation.servers[0].begin_thread_drain(0, simulation.now_us);
+    simulation.servers[0].begin_thread_drain(thread_index, simulation.now_us);
     simulation.run_until(simulation.now_us + 700_000);
     simulation.execute_action(0, ServerAction::Terminate);
-    assert!(
-        simulation.poll_until(3, |simulation| simulation.servers[0]
-            .threads
-            .first()
-            .is_some_and(|thread| thread.exit.is_some()))
-    );
+    assert!(simulation.poll_until(3, |simulation| {
+        simulation.servers[0].threads.get(thread_index).is_none_or(|thread| thread.exit.is_some())
+    }));
     for server in 1..3 {
         simulation.execute_action(server, ServerAction::Kill);
         simulation.start_server(server, DiskState::Intact);
