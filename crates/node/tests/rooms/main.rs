@@ -1,6 +1,7 @@
 //! The server's rules for a room, on three nodes with real client sessions, on virtual time.
 
 mod catch_up;
+mod checksum_delivery;
 mod checksums;
 mod delayed_spectators;
 mod history_files;
