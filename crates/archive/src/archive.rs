@@ -475,7 +475,7 @@ fn record_offering_holder(tracker: &mut Tracker, membership: &dyn Membership, se
         if offer.logged.contains(index) {
             tracker.set_evidence(room_id, sender_id, Evidence::Expected, membership);
         } else if !offer.stored.contains(index) {
-            tracker.set_evidence(room_id, sender_id, Evidence::None, membership);
+            tracker.set_copy_needed(room_id, sender_id, membership);
         } else if known.is_none() || offer.is_verified && known < Some(Evidence::Expected) {
             tracker.set_evidence(room_id, sender_id, Evidence::Expected, membership);
         }

@@ -193,10 +193,14 @@ impl Store {
 
     /// Notes that a read that began at `revision` has failed.
     pub fn mark_damaged(&mut self, room_id: RoomId, revision: u64) {
-        if self.set_verified_ms(room_id, revision, None) && self.damaged_room_ids.insert(room_id) {
+        if !self.set_verified_ms(room_id, revision, None) {
+            return;
+        }
+        // Each failed read repeats the request for a copy, which a holder ignores while it lists this node as down.
+        self.newly_damaged_room_ids.push(room_id);
+        if self.damaged_room_ids.insert(room_id) {
             tracing::warn!(room = %room_id, "a replay is corrupt or unreadable, and is replaced from another copy");
             self.error_total += 1;
-            self.newly_damaged_room_ids.push(room_id);
             // After a restart, the record in the pack with the higher id counts.
             self.rotate_packs();
         }

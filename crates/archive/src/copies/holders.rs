@@ -21,6 +21,8 @@ pub(crate) enum Evidence {
 pub(super) struct Holder {
     pub member_id: MemberId,
     pub evidence: Evidence,
+    /// The node has reported that its copy is damaged or missing. It is set only while `evidence` is `None`.
+    pub needs_copy: bool,
 }
 
 /// Rooms share copysets, so many records have an equal value, and a change of membership is judged once for all.
@@ -67,6 +69,7 @@ impl Holders {
     /// Lists `member_id`. If the list is full, the holder with the weakest evidence is dropped, but none that
     /// `is_running` before all others. The acknowledgements of servers that have left would otherwise fill the list for good.
     pub fn set_evidence(&mut self, mut member_id: MemberId, evidence: Evidence, is_running: impl Fn(NodeId) -> bool) {
+        let needs_copy = evidence == Evidence::None && self.needs_copy(member_id.node_id);
         if evidence == Evidence::None {
             member_id.boot_id = BootId::UNKNOWN;
         }
@@ -75,8 +78,17 @@ impl Holders {
             self.holders.sort_by_key(|holder| (is_running(holder.member_id.node_id), holder.evidence));
             self.holders.remove(0);
         }
-        self.holders.push(Holder { member_id, evidence });
+        self.holders.push(Holder { member_id, evidence, needs_copy });
         self.holders.sort_unstable();
+    }
+
+    /// Notes that `node_id`, which is listed with [`Evidence::None`], has asked for a copy.
+    pub fn set_copy_needed(&mut self, node_id: NodeId) {
+        self.holders.iter_mut().for_each(|holder| holder.needs_copy |= holder.member_id.node_id == node_id);
+    }
+
+    pub fn needs_copy(&self, node_id: NodeId) -> bool {
+        self.holders.iter().any(|holder| holder.needs_copy && holder.member_id.node_id == node_id)
     }
 
     pub fn retain_nodes(&mut self, is_retained: impl Fn(NodeId) -> bool) {

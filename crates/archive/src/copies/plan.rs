@@ -222,7 +222,19 @@ impl Planner {
         )
     }
 
+    /// A holder that has asked for a copy is a target even if the record has enough others.
     pub fn choose_targets(&mut self, now_us: u64, holders: &Holders, membership: &dyn Membership) -> Vec<Target> {
+        let mut targets = self.choose_required_targets(now_us, holders, membership);
+        let node_ids = holders.iter_node_ids().filter(|node_id| holders.needs_copy(*node_id));
+        for member in node_ids.filter_map(|node_id| membership.find_member(node_id)) {
+            if targets.iter().all(|target| target.member_id != member.id) {
+                targets.push(Target { member_id: member.id, is_urgent: false, is_fourth_copy: false });
+            }
+        }
+        targets
+    }
+
+    fn choose_required_targets(&mut self, now_us: u64, holders: &Holders, membership: &dyn Membership) -> Vec<Target> {
         // The members that have a copy or are to get one.
         let mut chosen = self.list_copies(holders, self.get_required_evidence(), membership);
         let (mut targets, mut has_second_copy, mut may_return) = (Vec::new(), !chosen.is_empty(), false);

@@ -95,6 +95,15 @@ impl Tracker {
         self.set_holders(room_id, holders);
     }
 
+    /// Notes that `member_id` has asked for a copy of the room's record.
+    pub fn set_copy_needed(&mut self, room_id: RoomId, member_id: MemberId, membership: &dyn Membership) {
+        self.set_evidence(room_id, member_id, Evidence::None, membership);
+        if let Some(mut holders) = self.get_holders(room_id).cloned() {
+            holders.set_copy_needed(member_id.node_id);
+            self.set_holders(room_id, holders);
+        }
+    }
+
     pub fn discard_acknowledgements(&mut self, room_id: RoomId) {
         if let Some(holders) = self.get_holders(room_id) {
             self.set_holders(room_id, Holders::from_member_ids(holders.get_placement_key(), holders.iter_member_ids()));

@@ -247,7 +247,12 @@ impl Upload {
         requested: RoomMask,
     ) -> bool {
         let receiver_id = self.receiver.id;
-        for room_id in self.offer.iter_rooms(stored) {
+        // A record whose damage was found after the offer is offered again, so that the receiver learns of it.
+        let acknowledged = self.offer.select_rooms(|index, room_id| {
+            let is_outdated = self.offer.stored.contains(index) && context.store.get_intact_record(room_id).is_none();
+            stored.contains(index) && !is_outdated
+        });
+        for room_id in self.offer.iter_rooms(acknowledged) {
             tracker.set_evidence(room_id, receiver_id, self.evidence, context.membership);
         }
         if requested.is_empty() {

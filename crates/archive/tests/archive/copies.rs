@@ -191,3 +191,32 @@ fn a_restart_during_distant_offers_delays_a_copy_by_one_transfer_timeout() {
         network.wait_until(4500, |network| network.has_copies(&room_ids, 3));
     }
 }
+
+#[test]
+fn a_corrupt_fourth_copy_is_replaced() {
+    // The first offers of the returning node are answered before or after it finds the corruption, or while it is down.
+    for (delay_us, hung_disk_ms, is_listed) in [(0, 0, true), (30_000, 0, true), (0, 1500, true), (0, 0, false)] {
+        let mut network = Network::new(4, 34);
+        let room_ids = network.end_rooms(5, 1000);
+        network.run_for_ms(2000);
+        network.stop_node(0);
+        network.run_for_ms(25_000);
+        assert!(network.has_copies(&room_ids, 3));
+        network.nodes[0].disk.flip_bit(&network.list_files(0, "pack")[0], 8 * 20);
+        network.delay_us = delay_us;
+        network.start_node(0);
+        network.nodes[0].has_hung_disk = true;
+        network.run_for_ms(hung_disk_ms);
+        network.nodes[0].has_hung_disk = false;
+        if !is_listed {
+            network.remove_from_view(0);
+            network.run_for_ms(3000);
+            network.view.0.push(network.nodes[0].member);
+        }
+        network.wait_until(1000, |network| network.get_metrics(0).error_total == 1);
+        network.wait_until(if is_listed { 1000 } else { 11_000 }, |network| network.has_copies(&room_ids, 4));
+        network.wait_until(1000, |network| (0..4).all(|index| network.get_metrics(index).under_replicated_count == 0));
+        network.start_node(0);
+        network.assert_served(0, &room_ids);
+    }
+}
