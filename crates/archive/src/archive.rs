@@ -7,6 +7,7 @@ use std::io;
 use framelog_fs::FileSystem;
 use framelog_protocol::{BootId, Member, MemberId, NodeId, RoomId};
 
+use crate::compaction::Compactor;
 use crate::copies::{Body, Downloads, Evidence, Holders, Offer, OfferQueue, ReceivedOffer, Tracker, Uploads};
 use crate::files::Header;
 use crate::reader::{Reader, open_unstored_replay};
@@ -67,6 +68,7 @@ pub struct Archive {
     write_queue: WriteQueue,
     reader: Reader,
     scrubber: Scrubber,
+    compactor: Compactor,
     /// It has every room of `store` and `write_queue`.
     tracker: Tracker,
     uploads: Uploads,
@@ -91,6 +93,7 @@ impl Archive {
             write_queue: WriteQueue::default(),
             reader: Reader::default(),
             scrubber: Scrubber::default(),
+            compactor: Compactor::default(),
             tracker,
             uploads: Uploads::new(local.id.boot_id.0),
             downloads: Downloads::default(),
@@ -161,7 +164,7 @@ impl Archive {
     pub fn expire_room(&mut self, room_id: RoomId) {
         self.store.expire_room(room_id);
         self.tracker.remove_room(room_id);
-        self.write_queue.remove_room(room_id);
+        self.write_queue.expire_room(room_id);
     }
 
     /// Gives up a record that is not stored yet, because its entries cannot be read.
@@ -446,6 +449,7 @@ impl Archive {
         self.reported_ends.retain(|room_id, end| end.report_ms > oldest_report_ms || host.has_replica(*room_id));
         self.store.advance(host.get_file_queue());
         self.scrubber.advance(now_us, host.get_file_queue(), &mut self.store);
+        self.compactor.advance(host.get_file_queue(), &mut self.store);
         for record in self.store.get_unindexed_room_ids().iter().filter_map(|room_id| self.store.get_record(*room_id)) {
             if self.write_queue.get_header(record.header.room_id).is_none() {
                 self.write_queue.insert_room(record.header.clone());

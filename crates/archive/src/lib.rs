@@ -5,6 +5,7 @@
 //! [`Host`], and files and checksums are handled by jobs of its file queue. It never reads a wall clock or a file time.
 
 mod archive;
+mod compaction;
 mod copies;
 mod export;
 mod files;

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use framelog_file_queue::{Cost, FileQueue, FileTask, Priority};
 use framelog_protocol::RoomId;
 
+use crate::compaction::CompactionSchedule;
 use crate::files::{ArchiveFiles, ClockFile, Header, PackWriter, Record, can_open_packs, remove_pack};
 
 /// How often the clock is stored and unused packs are removed. That job also shows whether the disk works.
@@ -19,7 +20,7 @@ const UPKEEP_INTERVAL_MS: i64 = 1000;
 /// The disk counts as failing this long after an error, and once an maintenance job has taken this long.
 const FAILURE_DURATION_MS: i64 = 2 * UPKEEP_INTERVAL_MS;
 /// How many times in one retention period the open packs are closed. A pack is removed when its last record expires.
-const ROTATIONS_PER_RETENTION: i64 = 32;
+pub(crate) const ROTATIONS_PER_RETENTION: i64 = 32;
 const MAX_VISITED_EXPIRED_COUNT: usize = 1024;
 
 enum Maintenance {
@@ -57,6 +58,7 @@ pub(crate) struct Store {
     /// The records and the `expired_rooms` in each pack, plus one while it has a writer.
     reference_counts: BTreeMap<u64, usize>,
     unreferenced_pack_ids: Vec<u64>,
+    pub compaction_schedule: CompactionSchedule,
     /// The packs whose index could not be read at the start, and the clock by which all their records have expired.
     unreadable_packs: (Vec<u64>, i64),
     idle_writers: Vec<PackWriter>,
@@ -91,6 +93,7 @@ impl Store {
             next_expired_room_id: RoomId(0),
             reference_counts: BTreeMap::new(),
             unreferenced_pack_ids: Vec::new(),
+            compaction_schedule: CompactionSchedule::default(),
             unreadable_packs: (files.unreadable_pack_ids, files.clock_ms.saturating_add(convert_to_ms(retention_us))),
             idle_writers: Vec::new(),
             next_pack_id: files.next_pack_id,
@@ -225,11 +228,14 @@ impl Store {
 
     /// Lends out a pack. Return it with [`Self::release_writer`].
     pub fn acquire_writer(&mut self) -> PackWriter {
-        self.idle_writers.pop().unwrap_or_else(|| {
-            self.reference_counts.insert(self.next_pack_id, 1);
-            self.next_pack_id += 1;
-            PackWriter::new(self.directory.clone(), self.next_pack_id - 1)
-        })
+        self.idle_writers.pop().unwrap_or_else(|| self.create_writer())
+    }
+
+    /// Lends out a new pack. Return it with [`Self::release_writer`], or close it with [`Self::release_pack`].
+    pub fn create_writer(&mut self) -> PackWriter {
+        self.reference_counts.insert(self.next_pack_id, 1);
+        self.next_pack_id += 1;
+        PackWriter::new(self.directory.clone(), self.next_pack_id - 1)
     }
 
     pub fn release_writer(&mut self, writer: PackWriter) {
@@ -248,11 +254,32 @@ impl Store {
         Some(room_ids)
     }
 
+    /// Like [`Self::finish_append`], for records that were read from `source_pack_id`. Returns the size of their replays.
+    pub fn finish_move(&mut self, source_pack_id: u64, result: io::Result<Vec<Record>>) -> Option<u64> {
+        let records = result.inspect_err(|error| self.record_error(error)).ok()?;
+        let byte_count = records.iter().map(|record| record.header.replay_bytes).sum();
+        for record in records {
+            let room_id = record.header.room_id;
+            if self.get_record(room_id).is_none_or(|current| current.pack_id != source_pack_id) {
+                // It has expired or was replaced during the write.
+                self.compaction_schedule.insert_record(&record);
+                self.compaction_schedule.record_expiry(self.clock_ms, &record);
+                continue;
+            }
+            let is_exported = self.unexported_ids.as_ref().is_some_and(|ids| !ids.contains(&room_id));
+            self.insert_record(record, Some(self.clock_ms));
+            self.unexported_ids.iter_mut().filter(|_| is_exported).for_each(|ids| _ = ids.remove(&room_id));
+        }
+        Some(byte_count)
+    }
+
     /// Removes the room's record, if any, and lists the room as expired until [`Self::retain_expired_rooms`] drops it.
     pub fn expire_room(&mut self, room_id: RoomId) {
-        // A pack with a writer is not removed.
-        self.has_expired_open_pack |=
-            self.get_record(room_id).is_some_and(|record| record.pack_id >= self.first_open_pack_id);
+        if let Some(StoredRecord { record, .. }) = self.records.get(&room_id) {
+            // A pack with a writer is not removed.
+            self.has_expired_open_pack |= record.pack_id >= self.first_open_pack_id;
+            self.compaction_schedule.record_expiry(self.clock_ms, record);
+        }
         let pack_id = self.remove_record(room_id);
         if let Some(earlier_pack_id) = self.expired_rooms.insert(room_id, pack_id).flatten() {
             self.release_pack(earlier_pack_id);
@@ -330,6 +357,7 @@ impl Store {
         record.header.retention_s.get_or_insert(self.get_local_retention_s());
         let room_id = record.header.room_id;
         *self.reference_counts.entry(record.pack_id).or_default() += 1;
+        self.compaction_schedule.insert_record(&record);
         if let Some(pack_id) = self.remove_record(room_id) {
             self.release_pack(pack_id);
         }
@@ -347,11 +375,12 @@ impl Store {
         Some(record.pack_id)
     }
 
-    fn release_pack(&mut self, pack_id: u64) {
+    pub fn release_pack(&mut self, pack_id: u64) {
         let reference_count = self.reference_counts.get_mut(&pack_id).expect("each reference is released once");
         *reference_count -= 1;
         if *reference_count == 0 {
             self.reference_counts.remove(&pack_id);
+            self.compaction_schedule.remove_pack(pack_id);
             self.unreferenced_pack_ids.push(pack_id);
         }
     }

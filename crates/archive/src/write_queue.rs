@@ -29,6 +29,8 @@ pub(crate) struct WriteQueue {
     headers: BTreeMap<RoomId, Header>,
     queue: VecDeque<RoomId>,
     write: Option<Write>,
+    /// The rooms of `write` that have expired since it began.
+    expired_room_ids: BTreeSet<RoomId>,
     failed_room_ids: BTreeSet<RoomId>,
     /// The rooms whose entries were available at their latest write, which the disk failed.
     unwritable_room_ids: BTreeSet<RoomId>,
@@ -46,6 +48,14 @@ impl WriteQueue {
         self.headers.remove(&room_id);
         self.failed_room_ids.remove(&room_id);
         self.unwritable_room_ids.remove(&room_id);
+    }
+
+    /// Like [`Self::remove_room`], and also expires the record that a write in progress yields.
+    pub fn expire_room(&mut self, room_id: RoomId) {
+        if self.write.as_ref().is_some_and(|write| write.room_ids.contains(&room_id)) {
+            self.expired_room_ids.insert(room_id);
+        }
+        self.remove_room(room_id);
     }
 
     pub fn get_room_count(&self) -> usize {
@@ -87,13 +97,21 @@ impl WriteQueue {
         if let Some((batch, writer, result)) = self.write.as_mut().and_then(|write| write.task.take_result())
             && let Some(Write { room_ids, .. }) = self.write.take()
         {
+            // A room that was archived again since its expiry waits for the next one.
+            self.expired_room_ids.retain(|id| !self.headers.contains_key(id) && store.get_record(*id).is_none());
             let stored_room_ids = store.finish_append(result);
-            stored_room_ids.iter().flatten().for_each(|room_id| self.remove_room(*room_id));
+            for &room_id in stored_room_ids.iter().flatten() {
+                self.remove_room(room_id);
+                if self.expired_room_ids.contains(&room_id) {
+                    store.expire_room(room_id);
+                }
+            }
             if stored_room_ids.is_some() && !batch.is_empty() {
                 return self.write_chunk(host, room_ids, batch, writer);
             } else if stored_room_ids.is_none() {
                 self.next_batch_us = now_us + RETRY_INTERVAL_US;
             }
+            self.expired_room_ids.clear();
             store.release_writer(writer);
             for room_id in room_ids {
                 self.fail_unstored_room(
