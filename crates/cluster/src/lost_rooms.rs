@@ -10,6 +10,7 @@ use framelog_archive::Archive;
 use framelog_protocol::RoomId;
 use serde::{Deserialize, Serialize};
 
+use crate::LocalRoom;
 use crate::archived_result::Origin;
 use crate::message::{Context, Reply};
 use crate::state::State;
@@ -118,6 +119,12 @@ impl State {
     pub fn find_stuck_replica(&self, context: &Context, room_id: RoomId) -> Option<StuckReplica> {
         let mut replica = context.host.get_stuck_replica(room_id)?;
         replica.verdict.take_if(|verdict| verdict.may_be_obsolete && !self.closed_rooms.is_listed_as_lost(room_id));
+        // A replica from an earlier run may have missed the end, and the other members may have new disks since.
+        let is_restored = |room: LocalRoom| room.replicas.iter().all(|member| member.id != self.local.id);
+        if !self.closed_rooms.is_listed_without_end(room_id) && context.host.get_room(room_id).is_some_and(is_restored)
+        {
+            replica.verdict = None;
+        }
         Some(replica)
     }
 

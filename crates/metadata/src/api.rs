@@ -73,6 +73,8 @@ pub enum Request {
     /// For a room that its creation has given up without tokens. Answered with [`Response::RoomIdClosed`] once no request can
     /// get the room, even if a sweep had adopted it, or with [`Response::Room`] if one may have got it.
     WithdrawRoom { room_id: RoomId },
+    /// In a sweep: the servers that the sender's file of an earlier release lists as running. Answered with [`Response::Done`].
+    ConfirmServers(Vec<ServerId>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -107,6 +109,7 @@ impl Request {
                 ("token_addresses", key.token_addresses.len(), MAX_TOKEN_ADDRESS_COUNT)
             }
             Self::ExpectServers(servers) => ("ExpectServers", servers.len(), MAX_EXPECTED_SERVER_COUNT),
+            Self::ConfirmServers(server_ids) => ("ConfirmServers", server_ids.len(), MAX_EXPECTED_SERVER_COUNT),
             Self::GetRooms { room_ids } => ("room_ids", room_ids.len(), MAX_ROOM_BATCH_COUNT),
             _ => return Ok(()),
         };
@@ -281,7 +284,8 @@ pub enum RoomStatus {
     /// The room has expired or was never registered. Its result, and a replica without a leader or a player, may go.
     Closed,
     /// Only in the answer to [`Request::GetRooms`]; elsewhere the room is live. A sweep has adopted it from replicas that
-    /// know of no commit. A holder that does is to report it. If the room is lost before that, it has never existed.
+    /// know of no commit, or from one without a leader whose server had been absent. A holder that knows more is to report
+    /// it. If the room is lost before that, it is removed without a row in the feed.
     Uncommitted,
 }
 

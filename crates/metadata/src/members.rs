@@ -21,10 +21,21 @@ pub(crate) enum SweepState {
     Done,
 }
 
+/// What the latest sweep knows of a server's past.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Presence {
+    pub was_lost: bool,
+    /// The server has a member file of an earlier release.
+    pub has_member_file: bool,
+    /// Another server's file lists it as running.
+    pub is_confirmed: bool,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct MemberRow {
     pub info: MemberInfo,
     pub sweep_state: SweepState,
+    pub presence: Presence,
     /// The server's disk that was forgotten last.
     pub forgotten_disk_id: Option<DiskId>,
     /// The table's version at the row's latest change.
@@ -131,7 +142,14 @@ impl MemberTable {
         if !self.rows.contains_key(&server_id) {
             let (disk_id, boot_id, version) = (DiskId::default(), BootId::UNKNOWN, self.get_version().version + 1);
             let info = MemberInfo { server_id, zone, disk_id, boot_id, state: MemberState::Down };
-            self.insert_row(MemberRow { info, sweep_state: SweepState::Due, forgotten_disk_id: None, version });
+            let presence = Presence::default();
+            self.insert_row(MemberRow {
+                info,
+                sweep_state: SweepState::Due,
+                presence,
+                forgotten_disk_id: None,
+                version,
+            });
         }
     }
 
@@ -163,6 +181,18 @@ impl MemberTable {
         let server_ids = &self.awaited_server_ids[stage as usize];
         let first_server_ids = server_ids.iter().copied().take(ServerList::MAX_LENGTH).collect();
         ServerList { server_count: server_ids.len(), first_server_ids }
+    }
+
+    /// Returns whether the cluster had gone on without the server before the sweep, so that its replicas may be of rooms
+    /// whose results have expired. In an import that is possible until every server has reported its keys.
+    pub fn may_have_been_absent(&self, server_id: ServerId) -> bool {
+        let has_other_file = |row: &MemberRow| row.presence.has_member_file && row.info.server_id != server_id;
+        self.get_row(server_id).is_some_and(|MemberRow { presence, .. }| {
+            presence.was_lost
+                || presence.has_member_file
+                    && !presence.is_confirmed
+                    && (self.awaits_servers(SweepStage::Keys) || self.iter_rows().any(has_other_file))
+        })
     }
 
     /// Returns whether this table's open sweep omits a server that may have rooms, as `earlier_row` from before the sweep

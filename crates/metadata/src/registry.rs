@@ -107,6 +107,8 @@ pub(crate) struct Registry {
     competing_keys: PagedMap<(KeyHash, RoomId), KeyRow>,
     /// The live rooms that are [`RoomStatus::Uncommitted`](crate::RoomStatus::Uncommitted).
     uncommitted_rooms: PagedMap<RoomId, ()>,
+    /// The live rooms that a sweep has adopted from one server's replica without a leader, each with that server.
+    single_log_rooms: PagedMap<RoomId, ServerId>,
     feed: Feed,
     /// The time of each loss.
     lost_rooms: PagedMap<RoomId, u32>,
@@ -195,7 +197,8 @@ impl Registry {
             Request::ReviveRoom { room_id, key } => return Ok(Response::Room(self.revive_room(room_id, key.as_ref()))),
             Request::ExpireResults { min_age_s } => self.expire_results(min_age_s),
             Request::ExpectServers(servers) => self.expect_servers(&servers),
-            Request::AdoptRoom(room) => self.adopt_reported_room(room),
+            Request::AdoptRoom(room) => self.adopt_reported_room(server_id, room),
+            Request::ConfirmServers(server_ids) => self.confirm_servers(server_id, &server_ids),
             Request::AdoptLostRoom(room) => self.adopt_lost_room(&room),
             Request::AdoptUncommittedRoom(room) => self.adopt_uncommitted_room(&room),
             Request::FinishSweep { lineage_id, .. } if lineage_id != self.get_lineage_id() => {}

@@ -16,6 +16,8 @@ use crate::state_file::{decode_state_file, read_state_file};
 const MEMBER_FILE_NAME: &str = "members";
 /// It has a subset of the members, so it adds nothing.
 const VOTER_FILE_NAME: &str = "voters";
+/// The variant index of a member that is running, or has only just failed.
+const VOTER: u32 = 0;
 /// The variant index of a member that has left after a complete drain.
 const HANDED_OVER: u32 = 2;
 
@@ -36,6 +38,8 @@ pub(crate) struct EarlierCluster {
     /// Those that have not left.
     pub members: Vec<Member>,
     pub servers: Vec<(ServerId, Zone)>,
+    /// Those that were running. A file before version 7 does not say, so these are all of its servers.
+    pub running_server_ids: Vec<ServerId>,
     pub winning_room_ids: BTreeSet<RoomId>,
 }
 
@@ -47,21 +51,27 @@ impl EarlierCluster {
     }
 
     fn decode(directory: &Path, bytes: &[u8]) -> Option<Self> {
+        let mut failed_node_ids = BTreeSet::new();
         let (members, cluster_id, winning_rooms): (Vec<Member>, _, _) = match decode_state_file(bytes)? {
             (1 | 4 | 5, fields) => (postcard::from_bytes(fields).ok()?, None, Vec::new()),
             (7, fields) => {
                 let (members, (cluster_id, _), .., winning_rooms): Version7 = postcard::from_bytes(fields).ok()?;
+                let failed_members = members.iter().filter(|(.., standing)| *standing != VOTER);
+                failed_node_ids.extend(failed_members.map(|(member, ..)| member.id.node_id));
                 let members = members.into_iter().filter(|(.., standing)| *standing != HANDED_OVER);
                 (members.map(|(member, ..)| member).collect(), cluster_id, winning_rooms)
             }
             _ => return None,
         };
         let servers = BTreeMap::from_iter(members.iter().map(|member| (member.id.node_id.server_id, member.zone)));
+        let running_ids = members.iter().map(|member| member.id.node_id).filter(|id| !failed_node_ids.contains(id));
+        let running_server_ids = BTreeSet::from_iter(running_ids.map(|node_id| node_id.server_id));
         Some(Self {
             directory: directory.to_owned(),
             cluster_id: cluster_id.unwrap_or(0),
             members,
             servers: servers.into_iter().collect(),
+            running_server_ids: running_server_ids.into_iter().collect(),
             winning_room_ids: winning_rooms.into_iter().map(|(room_id, _)| room_id).collect(),
         })
     }

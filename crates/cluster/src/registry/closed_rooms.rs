@@ -1,6 +1,6 @@
 //! Asks the registry whether the room of a replica without a leader still exists, or is lost.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use framelog_metadata::{Request, RequestResult, Response, RoomStatus};
 use framelog_protocol::RoomId;
@@ -16,7 +16,8 @@ pub(crate) struct ClosedRooms {
     next_checks_us: BTreeMap<RoomId, u64>,
     unsent_room_ids: Vec<RoomId>,
     closed_room_ids: Vec<RoomId>,
-    lost_room_ids: BTreeSet<RoomId>,
+    /// The latest answer for each room that is live or lost.
+    statuses: BTreeMap<RoomId, RoomStatus>,
 }
 
 impl ClosedRooms {
@@ -32,26 +33,36 @@ impl ClosedRooms {
         self.next_checks_us.retain(|_, check_us| context.now_us < *check_us);
         for room_id in self.unsent_room_ids.drain(..) {
             let deadline_us = Some(context.now_us + CHECK_INTERVAL_US);
-            context.submit_registry_request(Requester::ClosedRoom(room_id), Request::GetRoom { room_id }, deadline_us);
+            context.submit_registry_request(
+                Requester::ClosedRoom(room_id),
+                Request::GetRooms { room_ids: vec![room_id] },
+                deadline_us,
+            );
         }
     }
 
     pub(super) fn handle_result(&mut self, room_id: RoomId, result: RequestResult) {
-        self.closed_room_ids.extend((result == Ok(Response::Room(RoomStatus::Closed))).then_some(room_id));
-        match result {
-            Ok(Response::Room(RoomStatus::Lost)) => _ = self.lost_room_ids.insert(room_id),
-            Ok(_) => self.forget_room(room_id),
-            Err(_) => {}
+        let Ok(Response::RoomStatuses(statuses)) = result else { return };
+        let Some(&(status, _)) = statuses.first() else { return };
+        self.closed_room_ids.extend((status == RoomStatus::Closed).then_some(room_id));
+        match status {
+            RoomStatus::Live | RoomStatus::Lost => _ = self.statuses.insert(room_id, status),
+            _ => self.forget_room(room_id),
         }
     }
 
     /// Returns whether the latest answer for the room was that it is lost.
     pub fn is_listed_as_lost(&self, room_id: RoomId) -> bool {
-        self.lost_room_ids.contains(&room_id)
+        self.statuses.get(&room_id) == Some(&RoomStatus::Lost)
+    }
+
+    /// Returns whether the latest answer for the room was that it is live or lost.
+    pub fn is_listed_without_end(&self, room_id: RoomId) -> bool {
+        self.statuses.contains_key(&room_id)
     }
 
     pub fn forget_room(&mut self, room_id: RoomId) {
-        self.lost_room_ids.remove(&room_id);
+        self.statuses.remove(&room_id);
     }
 
     pub fn poll_closed_room(&mut self) -> Option<RoomId> {

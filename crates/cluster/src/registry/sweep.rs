@@ -28,6 +28,7 @@ const CLAIM_CHECK_INTERVAL_US: u64 = 1_000_000;
 /// A step begins once all requests of the one before are answered.
 enum Step {
     ExpectServers,
+    ConfirmServers,
     /// With the replicas that are left to report.
     Replicas(Vec<RoomId>),
     /// The results of `stage` with an id above `previous_room_id`.
@@ -153,8 +154,16 @@ impl State {
             let Some(Progress { lineage_id, step, pending_count }) = &mut self.sweep.progress else { return };
             let room_id = match step {
                 _ if *pending_count >= MAX_PENDING_COUNT => return,
-                Step::ExpectServers | Step::FinishStage(_) if *pending_count > 0 => return,
+                Step::ExpectServers | Step::ConfirmServers | Step::FinishStage(_) if *pending_count > 0 => return,
                 Step::ExpectServers => {
+                    *step = Step::ConfirmServers;
+                    let server_ids = self.sweep.earlier_cluster.iter().flat_map(|cluster| &cluster.running_server_ids);
+                    for server_ids in Vec::from_iter(server_ids.copied()).chunks(MAX_EXPECTED_SERVER_COUNT) {
+                        self.submit_sweep_request(context, Request::ConfirmServers(server_ids.to_vec()));
+                    }
+                    None
+                }
+                Step::ConfirmServers => {
                     *step = Step::Replicas(context.host.list_replicas());
                     None
                 }

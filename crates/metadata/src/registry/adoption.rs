@@ -1,6 +1,6 @@
 //! Rebuilds rooms and keys from their holders' reports, which may come in any order.
 
-use framelog_protocol::RoomId;
+use framelog_protocol::{RoomId, ServerId};
 
 use super::Registry;
 use super::keys::{KeyHash, KeyRow};
@@ -82,7 +82,12 @@ impl Registry {
     /// Like [`Self::adopt_room`]. After a sweep, an unknown result is from a disk that has missed it, and whose clock has
     /// stood still. It counts as at least as old as the lineage, so that one which the sweep has adopted and the registry
     /// has since deleted does not return.
-    pub(super) fn adopt_reported_room(&mut self, mut room: AdoptedRoom) {
+    pub(super) fn adopt_reported_room(&mut self, server_id: ServerId, mut room: AdoptedRoom) {
+        if room.has_leader || self.single_log_rooms.get(room.room_id).is_some_and(|holder_id| *holder_id != server_id) {
+            self.single_log_rooms.remove(room.room_id);
+        } else if room.retention.is_none() && self.is_unknown(room.room_id) && self.is_sweeping() {
+            self.single_log_rooms.insert(room.room_id, server_id);
+        }
         if let Some(retention) =
             room.retention.as_mut().filter(|_| self.is_unknown(room.room_id) && !self.is_sweeping())
         {
@@ -92,6 +97,11 @@ impl Registry {
             }
         }
         self.adopt_room(&room);
+    }
+
+    /// Returns whether the only sign of a live room is the replica of a server that had been absent.
+    pub(super) fn may_have_expired(&self, room_id: RoomId) -> bool {
+        self.single_log_rooms.get(room_id).is_some_and(|server_id| self.members.may_have_been_absent(*server_id))
     }
 
     fn adopt_room(&mut self, room: &AdoptedRoom) {
@@ -175,6 +185,7 @@ impl Registry {
     pub(super) fn remove_adopted_room(&mut self, room_id: RoomId) {
         let bound_hash = self.find_bound_hash(room_id);
         self.live_rooms.remove(room_id);
+        self.single_log_rooms.remove(room_id);
         self.uncommitted_rooms.remove(room_id);
         if let Some(key_hash) = bound_hash {
             self.keys.set_expiry(key_hash, room_id, 0);

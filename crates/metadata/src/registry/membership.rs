@@ -7,7 +7,7 @@ use super::audit::AuditState;
 use super::paged_map::PagedMap;
 use crate::api::{MemberInfo, MemberState, RequestError, SweepStage};
 use crate::ids::{DiskId, LineageId, TableId};
-use crate::members::{MemberRow, MemberTable, SweepState};
+use crate::members::{MemberRow, MemberTable, Presence, SweepState};
 
 impl Registry {
     /// Returns the state of a new cluster, which imports the rooms of `imported_servers`.
@@ -45,6 +45,7 @@ impl Registry {
             };
             MemberRow {
                 sweep_state: if is_awaited { SweepState::Awaited(SweepStage::Keys) } else { SweepState::Due },
+                presence: Presence { was_lost: row.info.state == MemberState::Lost, ..Presence::default() },
                 ..*row
             }
         };
@@ -85,7 +86,14 @@ impl Registry {
         if info.boot_id != boot_id || matches!(info.state, MemberState::Left | MemberState::Forgotten) {
             return;
         }
-        self.members.update_row(server_id, |row| row.info.state = state);
+        // A server that an import expects has no disk yet.
+        let is_lost_in_sweep = state == MemberState::Lost
+            && sweep_state == SweepState::Awaited(SweepStage::Keys)
+            && info.disk_id != DiskId::default();
+        self.members.update_row(server_id, |row| {
+            row.info.state = state;
+            row.presence.was_lost |= is_lost_in_sweep;
+        });
         if info.state == MemberState::Running {
             self.header.failure_version = self.members.get_version().version;
         }
@@ -114,12 +122,22 @@ impl Registry {
         }
     }
 
+    pub(super) fn confirm_servers(&mut self, sender_id: ServerId, server_ids: &[ServerId]) {
+        if self.is_sweeping() {
+            self.members.update_row(sender_id, |row| row.presence.has_member_file = true);
+            for &server_id in server_ids.iter().filter(|server_id| **server_id != sender_id) {
+                self.members.update_row(server_id, |row| row.presence.is_confirmed = true);
+            }
+        }
+    }
+
     /// `rows` are from a server's copy of an earlier member table.
     pub(super) fn await_members(&mut self, rows: &[MemberRow]) {
         for &MemberRow { info, .. } in Vec::from_iter(rows.iter().filter(|row| self.members.must_await(row))) {
             self.members.add_server(info.server_id, info.zone);
             self.members.update_row(info.server_id, |row| {
                 row.sweep_state = SweepState::Awaited(SweepStage::Keys);
+                row.presence.was_lost = info.state == MemberState::Lost;
                 if row.info.state != MemberState::Running {
                     row.info = MemberInfo { state: MemberState::Down, ..info };
                 }

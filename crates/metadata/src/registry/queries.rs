@@ -54,7 +54,9 @@ impl Registry {
                     (status @ RoomStatus::Ended { .. }, Some((_, row))) => {
                         (status, row.expires_at_s - self.get_clock_s())
                     }
-                    _ if self.uncommitted_rooms.contains_key(room_id) => (RoomStatus::Uncommitted, 0),
+                    _ if self.uncommitted_rooms.contains_key(room_id) || self.may_have_expired(room_id) => {
+                        (RoomStatus::Uncommitted, 0)
+                    }
                     (status, _) => (status, 0),
                 };
                 Response::RoomStatuses(room_ids.iter().map(describe_room).collect())

@@ -6,7 +6,7 @@ use super::feed::FeedRow;
 use super::keys::{KeyHash, KeyRow, NEVER_S};
 use super::room_ids::{IdClass, get_number};
 use super::{MAX_EXPIRED_ROW_COUNT, Registry};
-use crate::api::{Key, RequestResult, Response, Retention, RoomStatus};
+use crate::api::{Key, RequestResult, Response, Retention, RoomStatus, SweepStage};
 
 /// How long after its end a room keeps its key.
 const KEY_RETENTION_S: u32 = 300;
@@ -126,6 +126,7 @@ impl Registry {
             expires_at_s: ended_at_s.saturating_add(retention_s),
         };
         debug_assert!(!self.uncommitted_rooms.contains_key(room_id), "the uncommitted room {room_id} enters the feed");
+        self.single_log_rooms.remove(room_id);
         if let Some(key_hash) = self.live_rooms.remove(room_id).flatten() {
             self.keys.set_expiry(key_hash, room_id, get_key_expiry_s(row));
         }
@@ -147,6 +148,10 @@ impl Registry {
         if self.uncommitted_rooms.contains_key(room_id) {
             // The id is not closed, because a disk that turns up may recover the room.
             if searched_status == RoomStatus::Uncommitted {
+                self.remove_adopted_room(room_id);
+            }
+        } else if self.may_have_expired(room_id) {
+            if self.check_sweep(SweepStage::Keys).is_ok() {
                 self.remove_adopted_room(room_id);
             }
         } else if status == searched_status && matches!(status, RoomStatus::Live | RoomStatus::Ended { .. }) {

@@ -1,6 +1,6 @@
 //! The registry as a sequence of rows, in which it is stored and transferred. Indexes are rebuilt from them.
 
-use framelog_protocol::RoomId;
+use framelog_protocol::{RoomId, ServerId};
 use serde::{Deserialize, Serialize};
 
 use super::feed::{FeedHeader, FeedRow};
@@ -25,6 +25,7 @@ enum Row {
     CompetingKey(KeyHash, KeyRow),
     Namespace(RoomId, u64, bool),
     UncommittedRoom(RoomId),
+    SingleLogRoom(RoomId, ServerId),
 }
 
 impl Registry {
@@ -68,6 +69,7 @@ impl Registry {
                 self.namespaces.rows.into_rows().map(|(room_id, (id, is_live))| Row::Namespace(room_id, id, is_live)),
             )
             .chain(self.uncommitted_rooms.into_rows().map(|(room_id, ())| Row::UncommittedRoom(room_id)))
+            .chain(self.single_log_rooms.into_rows().map(|(room_id, server_id)| Row::SingleLogRoom(room_id, server_id)))
     }
 
     fn load_row(&mut self, row: Row) {
@@ -83,6 +85,7 @@ impl Registry {
             Row::CompetingKey(key_hash, row) => self.competing_keys.insert((key_hash, row.room_id), row),
             Row::Namespace(room_id, id, is_live) => self.namespaces.insert_row(room_id, id, is_live),
             Row::UncommittedRoom(room_id) => self.uncommitted_rooms.insert(room_id, ()),
+            Row::SingleLogRoom(room_id, server_id) => self.single_log_rooms.insert(room_id, server_id),
         }
     }
 }

@@ -659,3 +659,35 @@ fn only_an_unregistered_id_of_this_registry_can_be_closed() {
     );
     assert_eq!(fixture.register_room(unregistered_id, 2), Response::RoomIdClosed);
 }
+
+/// The sender reports a replica without a leader to an import, and the room is then found lost.
+#[test]
+fn an_import_drops_a_lost_room_only_if_its_single_log_is_on_a_server_that_another_had_given_up() {
+    let (room_id, other_id) = (RoomId(7), ServerId(1));
+    let report = AdoptedRoom { room_id, key: None, has_players: true, has_leader: false, retention: None };
+    let confirm_servers = |server_ids: &[ServerId]| Request::ConfirmServers(server_ids.to_vec());
+    for (other_requests, expected) in [
+        (vec![confirm_servers(&[other_id])], RoomStatus::Closed),
+        (vec![confirm_servers(&[other_id, SENDER_ID])], RoomStatus::Lost),
+        (vec![confirm_servers(&[other_id]), Request::AdoptRoom(report.clone())], RoomStatus::Lost),
+        (Vec::new(), RoomStatus::Lost),
+    ] {
+        let mut fixture = Fixture::new();
+        fixture.registry = Registry::found(LineageId(1 << 60), &[(SENDER_ID, Zone::new()), (other_id, Zone::new())]);
+        let finish = Request::FinishSweep { lineage_id: LineageId(1 << 60), stage: SweepStage::Results };
+        let mark_lost = Request::MarkRoomLost { room_id, searched_status: RoomStatus::Live, retention_s: 60 };
+        for request in [confirm_servers(&[SENDER_ID, other_id]), Request::AdoptRoom(report.clone()), finish.clone()] {
+            fixture.apply_request(request);
+        }
+        assert_eq!(fixture.apply_request(mark_lost.clone()), Response::Room(RoomStatus::Live));
+        for request in other_requests.into_iter().chain([finish]) {
+            fixture.registry.apply_command(Command::Request { server_id: other_id, request });
+        }
+        fixture.registry = reload_registry(&fixture.registry);
+        let status = if expected == RoomStatus::Lost { RoomStatus::Live } else { RoomStatus::Uncommitted };
+        let result = fixture.registry.answer_query(&Request::GetRooms { room_ids: vec![room_id] }, true);
+        assert_eq!(result, Ok(Response::RoomStatuses(vec![(status, 0)])));
+        assert_eq!(fixture.apply_request(mark_lost), Response::Room(expected));
+        assert_eq!(fixture.read_feed(None).lost_rooms.len(), usize::from(expected == RoomStatus::Lost));
+    }
+}

@@ -224,8 +224,7 @@ fn a_returning_server_discards_the_replicas_of_expired_rooms() {
 }
 
 #[test]
-#[should_panic(expected = "finished matches are reported as lost")]
-fn known_issue_a_server_that_returns_in_a_rebuild_reports_no_expired_room_as_lost() {
+fn a_server_that_returns_in_a_rebuild_reports_no_expired_room_as_lost() {
     let room_class = format!("{SMALL_ROOM}, match_length_s = 30, start_at_warmup = true");
     let mut simulation = start_cluster_with_retention(3, 2, &room_class, 60);
     simulation.run_for_s(3);
@@ -240,9 +239,12 @@ fn known_issue_a_server_that_returns_in_a_rebuild_reports_no_expired_room_as_los
     simulation.shards[0].send_backend_request(&simulation.network, simulation.now_us, 0, 1, request);
     simulation.run_for_s(10);
     simulation.start_server(2, DiskState::Intact);
-    simulation.run_for_s(40);
+    simulation.run_for_s(1);
+    let room_ids = simulation.list_room_ids(2);
+    simulation.run_for_s(39);
     let lost_room_count = simulation.sum_metric(|metrics| metrics.cluster.lost_room_total as usize);
     assert_eq!(lost_room_count, 0, "finished matches are reported as lost");
+    assert!(!room_ids.is_empty() && simulation.list_room_ids(2).iter().all(|room_id| !room_ids.contains(room_id)));
 }
 
 #[test]
