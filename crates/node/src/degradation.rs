@@ -91,11 +91,13 @@ impl Degradation {
             && self.queue_count < MAX_QUEUE_WINDOW_COUNT
             && (self.level > 0.0 || load.datagrams_per_s >= MIN_CONGESTING_DATAGRAMS_PER_S);
         self.is_congested = is_congested;
-        let is_saturated = is_congested || load.utilization > SATURATED_UTILIZATION;
-        let is_relaxed = !is_congested && load.utilization < RELAXED_UTILIZATION;
+        // The utilization leaves out a wait for the CPU between two turns.
+        let is_behind = is_congested || backlog_us >= MAX_BACKLOG_DURATION_US;
+        let is_saturated = is_behind || load.utilization > SATURATED_UTILIZATION;
+        let is_relaxed = !is_behind && load.utilization < RELAXED_UTILIZATION;
         self.saturated_count = if is_saturated { self.saturated_count.saturating_add(1) } else { 0 };
         self.relaxed_count = if is_relaxed { self.relaxed_count.saturating_add(1) } else { 0 };
-        if self.saturated_count >= 2 && (is_congested || backlog_us >= MAX_BACKLOG_DURATION_US) {
+        if self.saturated_count >= 2 && is_behind {
             self.level = (self.level + 1.0).min(MAX_LEVEL);
         } else if is_saturated && (self.level > 0.0 || self.saturated_count >= MIN_SATURATED_WINDOW_COUNT) {
             self.level = (self.level + LEVEL_INCREASE).min(MAX_LEVEL);
@@ -192,6 +194,16 @@ mod tests {
             degradation.get_level()
         });
         assert_eq!(levels, [0.0, 1.0]);
+    }
+
+    #[test]
+    fn a_window_with_a_backlog_is_saturated_at_any_utilization() {
+        let mut degradation = Degradation::default();
+        let levels = [(1.0, 140_000), (0.92, 260_000), (0.8, 380_000)].map(|(utilization, backlog_us)| {
+            degradation.record_window(WindowLoad { utilization, ..BUSY }, backlog_us, LinkCongestion::None);
+            degradation.get_level()
+        });
+        assert_eq!(levels, [0.0, 1.0, 2.0]);
     }
 
     #[test]
