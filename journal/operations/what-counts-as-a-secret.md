@@ -59,6 +59,11 @@ The gateway gets only the stretched keys, because it signs with whichever key a 
 Two weaknesses remain for a passphrase, and a rotation to a generated secret removes both. A token from an earlier release is still a fast oracle.
 And a server's notice of an unknown key id tells whether a guess of the old id is right, at the rate of its notice budget.
 
+## Refusing passphrases
+
+One rule would close the placeholders, the titles and both oracles: accept only generated values. We considered it again, on paper, and did not build it. The manual of `54a09d53` allows passphrases and has one as its example,
+so servers that follow it would stop starting. Accepting them only on loopback would still stop such a cluster in production, at a full stop in which its rooms need the old secret.
+
 ## Replaced tests
 
 | Old | New | Why |

@@ -7,6 +7,8 @@ Each ran `.ci/run` in a fresh clone on 32 cores.
 | `6b975e37` | Over 100, beside other builds and tests | None. We stopped it after 22 minutes, in which only the build, the C# tests and clippy had finished. |
 | `5377e621` | 12, idle otherwise | **Failed** after 1,482 s, in two steps. All tests with limits on real time passed. |
 | `d8fc7f4c` | 7, idle otherwise | **Passed** after 1,432 s. |
+| `8eb0d658`, the same code | The project's own CI | **Failed** after 1,518 s: [a stall of 319 ms](../failover/death-during-a-catch-up.md) in the promise case `deaths`. |
+| `92b3e9a7` | 50, beside one build at a time and, for ten minutes, a tester's servers | **Failed** after 1,539 s: [the storm's catch-up](../scale/groups-start-late-behind-a-backlog.md), [two tests with an object store](two-object-stores-share-sockets.md), and [late returns](../seats/failovers-add-up-to-a-longer-window.md) in `repeated-cuts`. |
 
 The two failures of `5377e621` were deterministic, and both were faults of the product:
 
@@ -28,8 +30,6 @@ Each ran through `.ci/slow-tests`, on four CPUs of its own. Unlike in CI, the bu
 | `ten_minutes_into_a_match_both_are_live_within_1500_ms` | 1 of 1, besides both full runs |
 | `a_death_and_a_restart_among_15000_ended_rooms_do_not_stall_live_matches` | **9 of 10**, then 3 of 3 in the search for the cause |
 
-**That failure is open, and can fail CI.** In the sixth run, creating and ending the 15,000 rooms took 48 s. The test's setup allows 45 s, and the other runs took
-about 25 to 35 s, judged by their totals. The servers' logs were not kept. It is the one test here that uses the real disk, so we guessed at another writer. But a run beside a loop that
-wrote and synced 64 MB passed in its usual time. A long wait in the product is not ruled out. To do: print the slowest call of the setup, and repeat it until it fails.
+That failure was [in the setup](setup-of-15000-ended-rooms.md). A run beside a loop that wrote and synced 64 MB had not provoked it.
 
 The 16 scripts for lost data that take under three minutes each held once on this build, without their controls.
