@@ -131,6 +131,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Timeouts follow the round trip](failover/timeouts-from-round-trips.md)
 - [Colocated players deposed a leader that only waited for their own link](failover/waiting-leader-looks-silent.md)
 - [Waits that add up, and a verdict that outlived its cause](failover/waits-that-add-up.md)
+- [A spectator's stall that was the wait for `RoomLost`](failover/late-notice-of-a-lost-match.md)
 
 ## netcode
 

@@ -19,6 +19,10 @@ const CLOSED_ROOM_SILENCE_US: u64 = 60_000_000;
 pub(crate) struct LeaderlessRooms {
     next_search_us: u64,
     batch_index: usize,
+    /// When the rooms were last examined for searches.
+    scan_us: u64,
+    /// The earliest time after `scan_us` at which a replica has had no leader for `SEARCH_INTERVAL_US`.
+    next_timeout_us: Option<u64>,
 }
 
 impl LeaderlessRooms {
@@ -46,8 +50,35 @@ impl LeaderlessRooms {
         }
         if view.now_us >= self.next_search_us {
             self.search_rooms(view, cluster, &mut actions);
+            self.record_scan(view);
+        } else if self
+            .next_timeout_us
+            .is_some_and(|time_us| view.now_us >= time_us.max(self.scan_us + BATCH_INTERVAL_US))
+        {
+            self.start_first_searches(view, &mut actions);
+            self.record_scan(view);
         }
         actions
+    }
+
+    /// A replica that loses its leader after this call times out after `next_search_us`, so the next scan includes it.
+    fn record_scan(&mut self, view: NodeView) {
+        let timeouts_us = view.iter_rooms().filter_map(|summary| get_search_timeout_us(summary.room));
+        self.next_timeout_us = timeouts_us.filter(|time_us| *time_us > view.now_us).min();
+        self.scan_us = view.now_us;
+    }
+
+    /// Searches for the replicas that have timed out since `scan_us`. The clients of a lost room are refused only after
+    /// a search, and the wait for `next_search_us` would add up to a second `SEARCH_INTERVAL_US` to that.
+    fn start_first_searches(&self, view: NodeView, actions: &mut Vec<Action>) {
+        let summaries = view.iter_rooms().filter(|summary| {
+            get_search_timeout_us(summary.room) > Some(self.scan_us)
+                && is_stuck_without_leader(view.now_us, summary.room)
+                && !actions.contains(&Action::DiscardReplica(summary.room_id))
+        });
+        let searches =
+            Vec::from_iter(summaries.take(MAX_SEARCH_COUNT).map(|summary| Action::LocateRoom(summary.room_id)));
+        actions.extend(searches);
     }
 
     /// Discards or searches for each stuck replica that `actions` does not discard already.
@@ -89,9 +120,14 @@ pub(crate) fn has_left_for_good(cluster: &Cluster, node_id: NodeId) -> bool {
     cluster.has_node_departed(node_id) && cluster.count_staying_servers() >= 3
 }
 
+/// Returns when `room` has had no leader for `SEARCH_INTERVAL_US`, or `None` if it has one.
+fn get_search_timeout_us(room: &Room) -> Option<u64> {
+    room.get_leaderless_since_us().map(|since_us| since_us + SEARCH_INTERVAL_US)
+}
+
 fn is_stuck_without_leader(now_us: u64, room: &Room) -> bool {
     let replica = room.get_replica();
-    room.get_leaderless_since_us().is_some_and(|since_us| now_us >= since_us + SEARCH_INTERVAL_US)
+    get_search_timeout_us(room).is_some_and(|timeout_us| now_us >= timeout_us)
         && room.get_ended_us().is_none()
         && (replica.get_recoverability() != Some(Recoverability::Recoverable)
             || replica.is_log_ruled_out()

@@ -134,6 +134,17 @@ fn format_two_damaged_disks(third_disk: &str) -> String {
 }
 
 #[test]
+fn clients_learn_of_a_lost_match_within_5_s_at_any_phase_of_the_periodic_search() {
+    let measure_notice_ms = |at_s| {
+        let format_loss = |target| format_power_loss(at_s, target, "abort", r#"restart_after_s = 0.1, disk = "empty""#);
+        let outcome = simulate_faults(3, 14, &(format_loss("zone:1") + &format_loss("zone:2")));
+        get_metric(&outcome, "abort_notice_max_ms")
+    };
+    let notices_ms = [1.0, 1.5, 2.0, 2.5, 3.0, 3.5].map(measure_notice_ms);
+    assert!(notices_ms.iter().all(|notice_ms| (3000.0..=5000.0).contains(notice_ms)), "{notices_ms:?}");
+}
+
+#[test]
 fn players_stop_a_recovery_by_all_servers_that_would_shorten_the_history() {
     for third_disk in [DISKS[2], DISKS[3]] {
         let outcome = simulate_faults(3, 40, &format_two_damaged_disks(third_disk));
