@@ -40,6 +40,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A rolling restart stalled WebTransport players](browsers/edge-webtransport-stalls-after-restart.md)
 - [A late request kept a connection without a token for 10 s](browsers/gateway-late-request-extends-timeout.md)
 - [Native players without UDP](browsers/native-websocket.md)
+- [A native game left a working WebSocket for throttled UDP](browsers/throttled-udp.md)
 - [Browsers closed working WebTransports to followers](browsers/working-webtransport-is-closed.md)
 
 ## clients
@@ -73,12 +74,14 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A synctest rolls back confirmed frames](clients/clients-synctest-rolls-back-confirmed-frames.md)
 - [The C# client](clients/csharp-client.md)
 - [Keeping the states of a desync](clients/desync-dumps.md)
+- [The checker's repeated press in a match's first frames](clients/expired-press-in-the-first-frames.md)
 - [Finding servers that have moved, and saying why not](clients/finding-moved-servers.md)
 - [The Godot addon](clients/godot-addon.md)
 - [An input delay that changes](clients/input-delay.md)
 - [Joining from a snapshot](clients/joining-from-a-snapshot.md)
 - [A game did not report its freeze, and jumped at the frame limit](clients/late-unsampled-cap-hides-freeze.md)
 - [`leave` gave up during a pause, and the outcome was lost](clients/leave-gives-up-in-a-pause.md)
+- [A player who is offline before a backend's pause times out](clients/offline-before-a-pause.md)
 - [An outage in a backend's pause ended the session](clients/outage-in-a-pause-times-out.md)
 - [Presses arrive exactly once](clients/presses.md)
 - [Probing a region](clients/region-probe.md)
@@ -105,6 +108,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A full thread needed 700 ms to leave its slow links](failover/full-thread-leaves-bad-links-late.md)
 - [A heartbeat's echo underflowed](failover/heartbeat-echo-underflow.md)
 - [Hiding a server's short pauses](failover/hiding-pauses.md)
+- [A spectator's stall that was the wait for `RoomLost`](failover/late-notice-of-a-lost-match.md)
 - [A jump of the leader's clock stalled its rooms for 450 ms](failover/leader-clock-jump.md)
 - [Behind three one-way cuts, a room's leader changes about once a second](failover/leader-flaps-behind-one-way-links.md)
 - [A leader that could only send was replaced 45 ms later than a dead one](failover/leader-that-cannot-receive.md)
@@ -131,7 +135,6 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Timeouts follow the round trip](failover/timeouts-from-round-trips.md)
 - [Colocated players deposed a leader that only waited for their own link](failover/waiting-leader-looks-silent.md)
 - [Waits that add up, and a verdict that outlived its cause](failover/waits-that-add-up.md)
-- [A spectator's stall that was the wait for `RoomLost`](failover/late-notice-of-a-lost-match.md)
 
 ## netcode
 
@@ -143,6 +146,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A failover throttles a catch-up](netcode/failover-throttles-catch-up.md)
 - [Longer waits](netcode/longer-waits.md)
 - [Loss recovery: selective repair, and repeats by measured loss](netcode/loss-recovery.md)
+- [Random loss was taken for a queue, and turned the repeats off](netcode/loss-taken-for-a-queue.md)
 - [Margin from missed inputs](netcode/margin-from-missed-inputs.md)
 - [The margin outlives an overload](netcode/margin-outlives-an-overload.md)
 - [A player's first 18 inputs were marked missed in a slow room with a low `max_wait_ms`](netcode/record-first-inputs-missed-at-low-tick-rate.md)
@@ -161,6 +165,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A crashed server was listed as drained](operations/crashed-server-listed-as-drained.md)
 - [What fleet simulations found](operations/deploys.md)
 - [A drain after a crash during another drain exited with a needed vote](operations/drain-after-a-crash-during-a-drain.md)
+- [A drain after another server's restart took every new room](operations/drain-after-a-restart-takes-new-rooms.md)
 - [A drain just after a death exited with a needed vote](operations/drain-before-a-death-is-noticed.md)
 - [A drain left a room with a voter that cannot store the prefix](operations/drain-keeps-a-failing-learner.md)
 - [A draining server ignored a room that named it](operations/draining-node-ignores-its-room.md)
@@ -169,6 +174,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [A SIGTERM during the start was lost](operations/early-sigterm-is-lost.md)
 - [An expired intermediate certificate was not reported](operations/expired-intermediate-is-silent.md)
 - [One failed scrape fired alerts for old events](operations/failed-scrape-fires-old-alerts.md)
+- [A server never exited after only its first thread had given up](operations/first-thread-exits-with-the-vote.md)
 - [`"--api-key KEY"` as one argument printed the key](operations/flag-and-key-in-one-argument.md)
 - [With `--io xdp`, a router failover stalled every player for up to 3 s](operations/fleet-xdp-stale-next-hop.md)
 - [A reload ignored the gateway's new certificate paths, and hid its errors](operations/gateway-certificate-reloads.md)
@@ -259,6 +265,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Deferred frames](performance/deferred-frames.md)
 - [The dense path](performance/dense-path.md)
 - [Fewer bytes to players](performance/downlink-bytes.md)
+- [Ended rooms sustain a collapse](performance/ended-rooms-sustain-collapse.md)
 - [A budget for ended rooms](performance/ended-rooms.md)
 - [Fewer bytes to and from players](performance/fewer-bytes.md)
 - [Fewer copysets save datagrams, and no CPU time that we could measure](performance/fewer-copysets.md)
@@ -479,6 +486,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Why a repeated request still made a second room](registry/second-rooms.md)
 - [A replaced seed and two new servers stay a second cluster if a seed name does not resolve](registry/seeds-edited-list-stays-split.md)
 - [A creation with a key is slow beside a sick server](registry/slow-creation-beside-a-sick-server.md)
+- [A transfer to a dead follower stopped all commits](registry/transfer-to-a-dead-follower.md)
 - [Two voters are left, one dies, and the third server returns](registry/two-voters-and-a-returning-third.md)
 - [Keys in the archive, and denials without a timer](registry/unconfirmed-nodes.md)
 - [An upgrade beside a dead seed ended every live match](registry/upgrade-beside-a-dead-seed.md)
@@ -504,7 +512,9 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [An upgrade from 402d2b3 forgot the keys of ended rooms](results/archive-upgrade-forgets-keys.md)
 - [Rebuilding the archive](results/archive.md)
 - [A line break in an `AWS_*` variable crashed every server](results/aws-variables-crash-all-servers.md)
+- [Expired replays stay on a replaced disk for up to a second retention](results/copied-packs-keep-expired-results.md)
 - [Copies that count](results/copies-that-count.md)
+- [A corrupt replay is never repaired if its record has a fourth copy](results/corrupt-fourth-copy-stays.md)
 - [A server that was down for over an hour turned expired rooms into paused ones](results/deleted-room-returns-with-a-crashed-server.md)
 - [A replay from the bucket was cut off after 30 s](results/download-from-the-bucket-is-cut-off.md)
 - [A 410 rested on a partial replay or a stale replica](results/evidence-for-a-loss.md)
@@ -566,7 +576,9 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [Review of the recovery with markers](reviews/review-of-the-marker-rules.md)
 - [Review of the metadata group](reviews/review-of-the-metadata-group.md)
 - [Review of the tests changed after `5a04d6c7`](reviews/review-of-the-tests-changed-after-5a04d6c7.md)
+- [Review of the tests changed after `8eb0d658`](reviews/review-of-the-tests-changed-after-8eb0d658.md)
 - [New simulator seeds after the speed changes](reviews/seeds-after-the-speed-changes.md)
+- [20,000 untried seeds, and seven deep models](reviews/seeds-and-deep-models-of-the-loss-fixes.md)
 - [28,000 untried seeds on 0.3.0](reviews/seeds-of-the-release.md)
 - [The checks that had been weakened](reviews/stall-check-excused-every-room.md)
 - [An independent test of the dense path, the pacing and the registry's changes](reviews/test-of-the-dense-path.md)
@@ -589,6 +601,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [8,300 creations a second, and an election storm](scale/creation-rate.md)
 - [Forming a large cluster](scale/forming-a-large-cluster.md)
 - [Frames in groups under overload](scale/frame-groups.md)
+- [Groups of frames started late behind a backlog](scale/groups-start-late-behind-a-backlog.md)
 - [What grew with the cluster](scale/memory-and-cluster-size.md)
 - [One slow machine among twelve](scale/one-slow-machine-of-twelve.md)
 - [A congestion that sustained itself](scale/overload-cascade.md)
@@ -601,6 +614,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [The simulated region before the registry](scale/simulated-region.md)
 - [Why a fleet's peer datagrams were nearly empty](scale/small-batches.md)
 - [Why rooms stalled at 300 servers](scale/stalls-at-scale.md)
+- [The full size, a third time](scale/the-full-size-a-third-time.md)
 - [Where the time goes in a region](scale/where-the-time-goes.md)
 
 ## seats
@@ -609,6 +623,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [What `agreed` means](seats/checksum-agreement.md)
 - [A result had a seat's last checksum, but not its outcome](seats/checksum-arrives-without-outcome.md)
 - [Checksums that differed equally in both halves counted as equal](seats/checksum-halves-cancel.md)
+- [Acknowledged checksums were never compared](seats/checksums-acknowledged-before-comparison.md)
 - [A leave sent only the oldest 64 checksums](seats/clients-leave-sends-only-oldest-checksums.md)
 - [With a server down, leaves and kicks waited 20 s and the API gave 503](seats/closures-wait-with-a-server-down.md)
 - [Commands, seats and outcomes](seats/commands-and-seats.md)
@@ -623,6 +638,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [One spectator token took a thread's whole background budget](seats/edge-spectator-takes-thread-budget.md)
 - [Clients of two releases disagreed on snapshots after a late desync report](seats/ends-lowered-desync-frame-splits-snapshots.md)
 - [A new leader lacked the checksums of a player who had gone](seats/failover-loses-open-checksums.md)
+- [Quick failovers added up to a longer window](seats/failovers-add-up-to-a-longer-window.md)
 - [After the end, a fast clock refused a timely player](seats/fast-clock-shortens-window-after-the-end.md)
 - [A first join to an ended room got no answer](seats/first-join-at-an-isolated-replica.md)
 - [Frame times in the log](seats/frame-times-in-the-log.md)
@@ -764,6 +780,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [`framelog simulate | head` panics](testing/simulate-panics-on-closed-output.md)
 - [Bugs that the simulator found](testing/simulator-bugs.md)
 - [The simulator's design](testing/simulator.md)
+- [Two tests' object stores shared their sockets](testing/two-object-stores-share-sockets.md)
 - [Seeds that reach the limits, the API and operations](testing/varied-seeds.md)
 - [Tests on real time that failed now and then](testing/wall-clock-tests.md)
 - [What to measure](testing/what-to-measure.md)
