@@ -120,6 +120,7 @@ The [changelog](../CHANGELOG.md) maps the commits that entries name to versions.
 - [An optional move took the only replica that a player reached](failover/record-optional-move-strands-player.md)
 - [Leadership oscillated between a preferred server and the one that players reached](failover/record-preferred-leader-oscillates.md)
 - [A player could not join through a voter that never got the room](failover/record-room-created-during-link-fault.md)
+- [A player oscillated between a relay and a leader whose large datagrams are dropped](failover/relay-oscillates-behind-a-small-mtu.md)
 - [A reordered burst looked like heavy loss, and a drain never ended](failover/reordering-is-not-loss.md)
 - [Repeated cuts came within 20 ms of the stall limit](failover/repeated-cuts-leave-no-margin.md)
 - [The wait for resends added to a frame's wait](failover/resend-wait-adds-to-a-wait.md)

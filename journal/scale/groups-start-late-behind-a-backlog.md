@@ -21,4 +21,7 @@ The utilization leaves out the time in which a loop waits for the CPU between tw
 
 Three of the other options also made the test's seed pass. We did not take them, because their gain is within the noise.
 
-**Tests.** That scenario, and `a_window_with_a_backlog_is_saturated_at_any_utilization`, which has the traced windows.
+That rule then failed `seat_outlasts_a_backlog_on_the_leaders_client_socket`, whose idle node has a scripted backlog and began to group its frames. We suppose that the expiry then came up to a group later than the return.
+The rule now also needs a utilization of over a half. The table was measured before that.
+
+**Tests.** That scenario, and `a_window_with_a_backlog_is_saturated_at_a_lower_utilization`, which has the traced windows.

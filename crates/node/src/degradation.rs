@@ -20,6 +20,8 @@ const LEVEL_INCREASE: f32 = 0.25;
 /// A loop that has not emptied its client socket for two windows falls behind fast, and rises by a whole level, as it
 /// does for a full link. The players must hear of the groups before they take the node for silent.
 const MAX_BACKLOG_DURATION_US: u64 = 200_000;
+/// Groups save work, so they do not help a loop that has a backlog and is idle for most of the time.
+const MIN_BACKLOG_UTILIZATION: f64 = 0.5;
 /// A saturated node's client socket holds what it reads in this time. With a longer queue the players would take the node
 /// for silent, and their probes alone would keep it saturated.
 const QUEUE_DURATION_US: u64 = 100_000;
@@ -92,7 +94,8 @@ impl Degradation {
             && (self.level > 0.0 || load.datagrams_per_s >= MIN_CONGESTING_DATAGRAMS_PER_S);
         self.is_congested = is_congested;
         // The utilization leaves out a wait for the CPU between two turns.
-        let is_behind = is_congested || backlog_us >= MAX_BACKLOG_DURATION_US;
+        let is_behind =
+            is_congested || backlog_us >= MAX_BACKLOG_DURATION_US && load.utilization > MIN_BACKLOG_UTILIZATION;
         let is_saturated = is_behind || load.utilization > SATURATED_UTILIZATION;
         let is_relaxed = !is_behind && load.utilization < RELAXED_UTILIZATION;
         self.saturated_count = if is_saturated { self.saturated_count.saturating_add(1) } else { 0 };
@@ -197,7 +200,7 @@ mod tests {
     }
 
     #[test]
-    fn a_window_with_a_backlog_is_saturated_at_any_utilization() {
+    fn a_window_with_a_backlog_is_saturated_at_a_lower_utilization() {
         let mut degradation = Degradation::default();
         let levels = [(1.0, 140_000), (0.92, 260_000), (0.8, 380_000)].map(|(utilization, backlog_us)| {
             degradation.record_window(WindowLoad { utilization, ..BUSY }, backlog_us, LinkCongestion::None);
