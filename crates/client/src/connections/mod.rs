@@ -95,8 +95,6 @@ pub(crate) struct Connections {
     /// The reports of a live leader that followers have sent since the primary was last reached.
     follower_reports: Option<receive::FollowerReports>,
     leader_answer_count: u8,
-    /// Until this time, the loss of the leader shows that the return to it from a relay was a mistake.
-    relapse_end_us: u64,
     /// The leader's answers may be queued behind a backlog on a thin downlink.
     expects_backlog: bool,
     hedge_budget: HedgeBudget,
@@ -140,7 +138,6 @@ impl Connections {
             primary_reached_us: now_us,
             follower_reports: None,
             leader_answer_count: 0,
-            relapse_end_us: 0,
             expects_backlog: false,
             hedge_budget: HedgeBudget::default(),
             silence_detector: SilenceDetector::default(),

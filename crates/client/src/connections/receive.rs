@@ -19,8 +19,6 @@ const MAX_REPORT_GAP_US: u64 = 250_000;
 const MAX_ANSWER_GAP_US: u64 = 1_000_000;
 /// A relayed client returns to the leader after this many answers from it without a timeout between them.
 const RELAY_EXIT_ANSWER_COUNT: u8 = 4;
-/// A client that needs a relay again within this time after its return to the leader stays away from that leader.
-const RELAY_RELAPSE_US: u64 = 1_000_000;
 /// If a replica has held a datagram for this much longer than it is old by the local clock, that clock was stopped.
 const MAX_EXCESS_HOLD_US: u64 = 100_000;
 
@@ -272,7 +270,6 @@ impl Connections {
                     && !self.stream_monitor.is_bypassing(now_us);
                 if is_primary || is_replacement || has_leader_returned || self.is_interrupted(now_us) {
                     self.serving_follower = None;
-                    self.relapse_end_us = if has_leader_returned { now_us + RELAY_RELAPSE_US } else { 0 };
                 }
             }
             ReplicaRole::Leader if self.is_spectator && is_reached && self.is_interrupted(now_us) => {
@@ -295,10 +292,6 @@ impl Connections {
                 let is_primary_lost = now_us >= reports.first_us + delay_us
                     && reports.count >= MIN_REPORT_COUNT
                     && (!self.is_spectator || now_us >= self.primary_contact_time_us + INTERRUPTION_TIMEOUT_US / 2);
-                // The leader's small answers to probes do not show that its stream arrives.
-                if is_primary_lost && now_us < self.relapse_end_us {
-                    self.stream_monitor.start_bypass(now_us);
-                }
                 let has_overdue_frames = self.frame_monitor.is_overdue() && has_entries(message);
                 if is_primary_lost
                     || is_replacement
