@@ -1,5 +1,7 @@
 # Random loss was taken for a queue, and turned the repeats off
 
+**Open: the fix below, `c7258c5a`, was undone with its test.** With it, a test of the rooms met [a fault of relays](../failover/relay-oscillates-behind-a-small-mtu.md), which has to be fixed first.
+
 **Found** by the simulation `random_loss_freezes_no_more_than_the_reference`. Its case of 64-byte inputs, 10% loss, 150 ms and
 a window of 30 frames began to fail when a change to checksum acknowledgements shifted the random stream. One player froze
 eight times, for 26 ticks in all. About 5 of 64 seeds had such freezes before that change too.

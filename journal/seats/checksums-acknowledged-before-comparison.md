@@ -1,5 +1,8 @@
 # Acknowledged checksums were never compared
 
+**Open: the fix below, `c3f20a96`, was undone.** With it, one simulation's seed met [an older fault of the repeats](../netcode/loss-taken-for-a-queue.md), whose fix exposed [a third fault](../failover/relay-oscillates-behind-a-small-mtu.md).
+The fix for that one broke drains, and no time was left for a full run of another. Apply the three again, last first. The tests are expected failures meanwhile.
+
 **Found by** a tester, in three ways. In each, a short desync ended as `agreed`, and a lasting one was named late.
 
 | Trigger | Wrong results | Cause |

@@ -73,7 +73,7 @@ impl ChecksumQueue {
 
     /// Forgets the acknowledgements of the previous leader.
     pub fn clear_acknowledgements(&mut self) {
-        (self.acknowledged_frame_count, self.next_flush_us) = (0, 0);
+        self.acknowledged_frame_count = 0;
         self.acknowledged_ranges.clear();
         self.sent_ranges.clear();
     }
@@ -150,7 +150,7 @@ impl ChecksumQueue {
     }
 
     /// Returns the batch that is repeated until the match has ended. It ends with the newest checksum even if that is
-    /// acknowledged, because a new leader may lack it.
+    /// acknowledged, because a relaying follower acknowledges what the leader may not get.
     pub fn get_final_batch(&self) -> ChecksumBatch<'_> {
         let newest_frame = self.frames.last().copied().unwrap_or(0);
         let start_frame = self.acknowledged_frame_count.clamp(self.get_newest_batch().first_frame, newest_frame);

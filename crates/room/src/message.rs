@@ -36,7 +36,6 @@ pub(crate) enum RoomMessageKind {
     ProvenPrefix = 12,
     PlayerTakeoverRequest = 13,
     SpectatorTakeoverRequest = 14,
-    ChecksumAcknowledgement = 15,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -92,26 +91,6 @@ pub(crate) enum RoomMessage<'a> {
     ProvenPrefix(ProvenPrefix),
     /// From a replica that may be unable to serve its clients of this kind.
     TakeoverRequest(ClientKind),
-    /// From the leader to a relay: the acknowledgement of the batch of the session `key` that ends before `end_frame`.
-    ChecksumAcknowledgement { key: SessionKey, end_frame: u32 },
-}
-
-/// Returns the part of `upstream` that fits into a [`RoomMessage::Relay`].
-fn limit_relayed_message<'a>(mut upstream: Upstream<'a>) -> Upstream<'a> {
-    // The leader ignores a run that is cut short, and the client repeats it.
-    let cut_runs =
-        |runs: InputRuns<'a>| InputRuns { bytes: &runs.bytes[..runs.bytes.len().min(MAX_RELAYED_BYTES)], ..runs };
-    (upstream.inputs, upstream.gaps) = (upstream.inputs.map(cut_runs), None);
-    let spare_bytes = MAX_RELAYED_BYTES - upstream.inputs.map_or(0, |runs| runs.bytes.len());
-    // Without checksums, their fixed fields leave room for the epoch.
-    let epoch_bytes = if upstream.receipt_epoch == 0 { 0 } else { Upstream::RECEIPT_EPOCH_BYTES };
-    upstream.checksums.take_if(|batch| batch.count_variable_bytes() + epoch_bytes > spare_bytes);
-    let checksum_bytes = upstream.checksums.map_or(0, |batch| batch.count_variable_bytes());
-    // The length of the actions takes up to two bytes.
-    if checksum_bytes + epoch_bytes + upstream.actions.len() + 2 > spare_bytes {
-        upstream.actions = &[];
-    }
-    upstream
 }
 
 impl<'a> RoomMessage<'a> {
@@ -119,14 +98,6 @@ impl<'a> RoomMessage<'a> {
         let mut bytes = ArrayVec::<u8, MAX_ROOM_MESSAGE_BYTES>::new();
         self.encode(&mut bytes);
         host.send_room_message(to, &bytes);
-        // A batch that never fits beside the inputs would never be compared.
-        if let Self::Relay { sender, upstream } = *self
-            && upstream.checksums.is_some()
-            && upstream.inputs.is_some()
-            && limit_relayed_message(upstream).checksums.is_none()
-        {
-            Self::Relay { sender, upstream: Upstream { inputs: None, ..upstream } }.send(to, host);
-        }
     }
 
     /// Sends this message to every other node that `replica` is in contact with.
@@ -151,7 +122,6 @@ impl<'a> RoomMessage<'a> {
             Self::ProvenPrefix(_) => RoomMessageKind::ProvenPrefix,
             Self::TakeoverRequest(ClientKind::Player) => RoomMessageKind::PlayerTakeoverRequest,
             Self::TakeoverRequest(ClientKind::Spectator) => RoomMessageKind::SpectatorTakeoverRequest,
-            Self::ChecksumAcknowledgement { .. } => RoomMessageKind::ChecksumAcknowledgement,
         }
     }
 
@@ -181,18 +151,27 @@ impl<'a> RoomMessage<'a> {
             Self::Session(report) => report.encode(writer),
             Self::ProvenPrefix(prefix) => prefix.encode(writer),
             Self::TakeoverRequest(_) => {}
-            Self::Relay { sender, upstream } => {
+            Self::Relay { sender, mut upstream } => {
                 writer.write_u16(sender.seats.0);
                 writer.write_u8(sender.generation);
                 writer.write_u64(sender.session_id.0);
                 writer.write_u8(sender.claim_count);
-                limit_relayed_message(upstream).encode(writer);
-            }
-            Self::ChecksumAcknowledgement { key, end_frame } => {
-                writer.write_u16(key.seats.0);
-                writer.write_u8(key.generation);
-                writer.write_u64(key.id.0);
-                writer.write_varint(end_frame);
+                // The leader ignores a run that is cut short, and the client repeats it.
+                let cut_runs = |runs: InputRuns<'a>| InputRuns {
+                    bytes: &runs.bytes[..runs.bytes.len().min(MAX_RELAYED_BYTES)],
+                    ..runs
+                };
+                (upstream.inputs, upstream.gaps) = (upstream.inputs.map(cut_runs), None);
+                let spare_bytes = MAX_RELAYED_BYTES - upstream.inputs.map_or(0, |runs| runs.bytes.len());
+                // Without checksums, their fixed fields leave room for the epoch.
+                let epoch_bytes = if upstream.receipt_epoch == 0 { 0 } else { Upstream::RECEIPT_EPOCH_BYTES };
+                upstream.checksums.take_if(|batch| batch.count_variable_bytes() + epoch_bytes > spare_bytes);
+                let checksum_bytes = upstream.checksums.map_or(0, |batch| batch.count_variable_bytes());
+                // The length of the actions takes up to two bytes.
+                if checksum_bytes + epoch_bytes + upstream.actions.len() + 2 > spare_bytes {
+                    upstream.actions = &[];
+                }
+                upstream.encode(writer);
             }
         }
     }
@@ -237,14 +216,6 @@ impl<'a> RoomMessage<'a> {
             Kind::ProvenPrefix => Self::ProvenPrefix(ProvenPrefix::decode(reader)?),
             Kind::PlayerTakeoverRequest => Self::TakeoverRequest(ClientKind::Player),
             Kind::SpectatorTakeoverRequest => Self::TakeoverRequest(ClientKind::Spectator),
-            Kind::ChecksumAcknowledgement => Self::ChecksumAcknowledgement {
-                key: SessionKey {
-                    seats: SeatSet(reader.read_u16()?),
-                    generation: reader.read_u8()?,
-                    id: SessionId(reader.read_u64()?),
-                },
-                end_frame: reader.read_varint()?,
-            },
         }))
     }
 }
@@ -274,7 +245,6 @@ mod tests {
             RoomMessage::ProvenPrefix(ProvenPrefix { length: 1, chain_hash: 2, epoch: 3 }),
             RoomMessage::TakeoverRequest(ClientKind::Player),
             RoomMessage::TakeoverRequest(ClientKind::Spectator),
-            RoomMessage::ChecksumAcknowledgement { key, end_frame: 300 },
         ] {
             let mut bytes = Vec::new();
             message.encode(&mut bytes);

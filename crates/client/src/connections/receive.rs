@@ -126,11 +126,6 @@ impl Connections {
         }
     }
 
-    /// Returns the epoch and the term of the newest known leader.
-    pub fn get_epoch_and_term(&self) -> (u64, u32) {
-        (self.epoch, self.term)
-    }
-
     /// Returns the sequence by which the primary's reports name the latest datagram to it.
     pub fn get_primary_sequence(&self) -> Option<u16> {
         self.links[self.find_link(self.get_primary()?)?].get_sent_sequence()

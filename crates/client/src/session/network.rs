@@ -60,7 +60,7 @@ impl Session {
         // A dual-stack socket reports IPv4 sources as mapped addresses.
         let route_source = SocketAddr::new(source.ip().to_canonical(), source.port());
         let Some(source) = self.connections.find_server(route_source).filter(|_| !self.is_closed()) else { return };
-        let (previous_leader, previous_term) = (self.connections.get_leader(), self.connections.get_epoch_and_term());
+        let previous_leader = self.connections.get_leader();
         let mut stream = StreamBuffer::new();
         let Some(Received { message, sent_us, lost_count }) =
             self.connections.receive(now_us, route_source, datagram, &mut stream, observer)
@@ -80,12 +80,8 @@ impl Session {
         self.downlink_loss.handle_arrival(lost_count);
         let lost_count = lost_count.unwrap_or(0);
         self.link_quality.handle_arrival(lost_count);
-        let (has_new_leader, term) = (self.connections.get_leader() != previous_leader, (message.epoch, message.term));
-        // A server that leads again, as after a restart, has lost the checksums of its previous term.
-        if has_new_leader || (message.role != ReplicaRole::Leaderless && term > previous_term) {
+        if self.connections.get_leader() != previous_leader {
             self.checksums.clear_acknowledgements();
-        }
-        if has_new_leader {
             self.input_repeats.start_repair();
         }
         if message.role == ReplicaRole::Leader && self.connections.get_leader() == Some(source) {
@@ -93,7 +89,7 @@ impl Session {
             self.clock.set_frames_per_datagram(frame_count.max(self.settings.frames_per_datagram));
             self.are_copies_declined = message.declines_copies;
         }
-        if let Some(frame_count) = message.checksum_acknowledgement.filter(|_| term >= previous_term) {
+        if let Some(frame_count) = message.checksum_acknowledgement {
             self.checksums.handle_acknowledgement(frame_count);
         }
         if let Some((sent_us, timing)) = sent_us.zip(message.timing) {

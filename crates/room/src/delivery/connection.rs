@@ -484,11 +484,9 @@ impl Connection {
         self.link_state = upstream.get_link_state();
         let streamed_settings = settings.filter(|_| upstream.wants_entries || upstream.is_standby_copy());
         self.silent_from_us = streamed_settings.map_or(0, |settings| now_us + get_presence_timeout_us(settings));
-    }
-
-    /// Makes the next datagram acknowledge the batch of checksums that ends before `end_frame`.
-    pub fn acknowledge_checksums(&mut self, end_frame: u32) {
-        self.checksum_acknowledgement = NonZeroU32::new(end_frame);
+        if let Some((frame, _)) = upstream.checksums.and_then(|batch| batch.iter().last()) {
+            self.checksum_acknowledgement = NonZeroU32::new(frame.saturating_add(1));
+        }
     }
 
     /// Returns whether the node's datagram budget has held back entries since the previous call.

@@ -316,14 +316,6 @@ impl Delivery {
         self.connections.find_index(id).into_iter().for_each(|index| self.connections.remove(index));
     }
 
-    /// Passes on the leader's acknowledgement of the batch of the session `key` that ends before `end_frame`.
-    pub fn acknowledge_checksums(&mut self, key: SessionKey, end_frame: u32) {
-        let connections = self.connections.get_players().iter_mut();
-        for connection in connections.filter(|connection| connection.get_sender().get_session_key() == key) {
-            connection.acknowledge_checksums(end_frame);
-        }
-    }
-
     /// Returns whether the session `key` has asked this replica to relay.
     pub fn is_relaying(&mut self, key: SessionKey) -> bool {
         let mut connections = self.connections.get_players().iter();

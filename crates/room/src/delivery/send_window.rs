@@ -82,24 +82,6 @@ struct RoundTrip {
     repaired_bytes: u32,
     /// Whether no earlier entry was in flight at the start, so that the stream has added no queueing delay.
     is_unloaded: bool,
-    /// How long after `start_us` the entries from `length` on were first sent, or 0 if not yet. Three fit the padding.
-    send_offsets_ms: [u8; 3],
-}
-
-impl RoundTrip {
-    /// Notes that the entries `indices`, which are not below `length`, were first sent at `now_us`.
-    #[inline]
-    fn record_send_time(&mut self, now_us: u64, indices: Range<u32>) {
-        let offset_ms = u8::try_from(now_us.saturating_sub(self.start_us) / 1000).unwrap_or(u8::MAX);
-        let offsets_ms = self.send_offsets_ms.iter_mut().skip(indices.start.saturating_sub(self.length) as usize);
-        offsets_ms.take(indices.len()).for_each(|entry_offset_ms| *entry_offset_ms = offset_ms);
-    }
-
-    /// Returns how long after `start_us` the newest recorded entry below `reached_length` was sent.
-    fn get_send_offset_us(&self, reached_length: u32) -> u64 {
-        let offsets_ms = self.send_offsets_ms.iter().take(reached_length.saturating_sub(self.length) as usize);
-        offsets_ms.max().map_or(0, |offset_ms| u64::from(*offset_ms) * 1000)
-    }
 }
 
 #[derive(Debug)]
@@ -255,12 +237,7 @@ impl SendWindow {
             if round_trip.is_unloaded && self.credit.is_minimum_suspect() {
                 self.credit.reset_minimum();
             }
-            // If the timed datagram or its acknowledgement is lost, a later one ends the round trip. The wait for that
-            // one is no queueing delay. The correction never lowers the minimum.
-            let offset_us =
-                if self.loss_run_length > 0 { round_trip.get_send_offset_us(self.reached_length) } else { 0 };
-            let excess_us = round_trip_us.saturating_sub(self.credit.get_min_round_trip_us());
-            self.credit.handle_round_trip(round_trip_us - offset_us.min(excess_us));
+            self.credit.handle_round_trip(round_trip_us);
         }
         self.ambiguous_length.take_if(|length| round_trip.length > *length);
         let window_bytes = match self.credit.has_queue() || has_heavy_loss {
@@ -466,18 +443,8 @@ impl SendWindow {
             }
             _ => [0; _],
         };
-        if let Some(round_trip) = &mut self.round_trip {
-            round_trip.record_send_time(now_us, self.sent_length..length);
-        }
         let is_unloaded = std::mem::replace(&mut self.sent_length, length) == self.reached_length;
-        let round_trip = RoundTrip {
-            start_us: now_us,
-            length,
-            sent_bytes: 0,
-            repaired_bytes: 0,
-            is_unloaded,
-            send_offsets_ms: [0; _],
-        };
+        let round_trip = RoundTrip { start_us: now_us, length, sent_bytes: 0, repaired_bytes: 0, is_unloaded };
         self.round_trip.get_or_insert(round_trip).sent_bytes += byte_count;
     }
 }

@@ -74,13 +74,7 @@ impl Room {
             (RoomMessage::OpenReports(reports), _) if is_from_leader => {
                 reports.store_new_reports(&mut self.replica, host, |_, _, _| {})
             }
-            (RoomMessage::ChecksumAcknowledgement { key, end_frame }, _) if is_from_leader => {
-                self.delivery.acknowledge_checksums(key, end_frame)
-            }
-            (
-                RoomMessage::Differences(_) | RoomMessage::OpenReports(_) | RoomMessage::ChecksumAcknowledgement { .. },
-                _,
-            ) => {}
+            (RoomMessage::Differences(_) | RoomMessage::OpenReports(_), _) => {}
             (RoomMessage::HandshakeMargin { seats, margin_ms }, _) => {
                 self.presence.handle_handshake_margin(seats, margin_ms)
             }

@@ -7,7 +7,7 @@ use framelog_protocol::{ConnectionId, Hello, Member, MemberId, OpenError, Receip
 use super::Room;
 use crate::colocation::has_local_players;
 use crate::delivery::Opened;
-use crate::message::{RoomMessage, Sender};
+use crate::message::Sender;
 use crate::presence::{Access, Arrival};
 use crate::role::Role;
 use crate::sender::SenderClass;
@@ -115,9 +115,6 @@ impl Room {
             self.delivery.remove_connection(connection_id);
             return Err(OpenError::UnknownKey);
         }
-        if let Some(end_frame) = self.find_checksum_acknowledgement(sender, upstream) {
-            self.delivery.acknowledge_checksums(sender.get_session_key(), end_frame);
-        }
         if upstream.wants_entries && matches!(self.role, Role::Follower(_)) {
             self.handle_hedge(now_us, sender.seats, host);
         }
@@ -163,9 +160,6 @@ impl Room {
             return self.buffer_inputs(now_us, sender, upstream);
         }
         self.handle_player_message(now_us, PlayerMessage { sender, upstream, relay_id: Some(relay.id) }, host);
-        if let Some(end_frame) = self.find_checksum_acknowledgement(sender, upstream) {
-            RoomMessage::ChecksumAcknowledgement { key: sender.get_session_key(), end_frame }.send(relay, host);
-        }
         // A draining relay would hand the room back.
         let is_staying = |relay_id| !host.is_draining(relay_id);
         if let Role::Leader(leader) = &mut self.role
@@ -176,13 +170,6 @@ impl Room {
             tracing::debug!(?target_id, "transferring leadership to the replica that most players reach");
             _ = self.replica.transfer_leadership(now_us, Some(target_id), host);
         }
-    }
-
-    /// Returns the end frame with which this replica, if it leads, acknowledges the checksums of `upstream`.
-    #[inline(always)]
-    fn find_checksum_acknowledgement(&self, sender: Sender, upstream: &Upstream) -> Option<u32> {
-        let (Some(batch), Role::Leader(leader)) = (upstream.checksums, &self.role) else { return None };
-        leader.sequencer.find_checksum_acknowledgement(sender, batch)
     }
 
     #[inline]

@@ -1,6 +1,5 @@
 //! Desync detection: the leader compares the players' checksums of confirmed frames, and never simulates.
 
-mod acknowledgement;
 mod handover;
 
 use std::ops::Range;

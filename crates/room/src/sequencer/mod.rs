@@ -87,8 +87,6 @@ pub(crate) struct Sequencer {
     checksums: Option<ChecksumComparer>,
     /// See [`Self::set_oldest_awaited_frame`].
     oldest_awaited_frame: u32,
-    /// The log's length with the first entry of this term.
-    takeover_length: u32,
     /// The value of [`Self::get_agreed_frame_count`] under earlier leaders.
     inherited_agreed_frame_count: u32,
     /// The outcomes that the replica refused, as it does during a transfer, at most one for each token. The final
@@ -127,7 +125,6 @@ impl Sequencer {
             clock_drift: None,
             checksums: None,
             oldest_awaited_frame: u32::MAX,
-            takeover_length: context.replica.get_log().get_length(),
             inherited_agreed_frame_count: 0,
             deferred_outcomes: Vec::new(),
             join_deadline_us,
@@ -216,9 +213,7 @@ impl Sequencer {
                 self.tail.propose(context.replica, Entry::Left { seats }, host);
             }
             if let Some(batch) = upstream.checksums {
-                // A game that does not know of this term omits the checksums that an earlier leader has acknowledged.
-                let is_final = batch.is_final && upstream.acknowledged_length >= self.takeover_length;
-                self.compare_checksums(context, seats, ChecksumBatch { is_final, ..batch }, host);
+                self.compare_checksums(context, seats, batch, host);
             }
             if is_leaving {
                 self.decide_checksums(context.replica, seats, host);

@@ -249,10 +249,9 @@ fn end_waits_for_the_final_checksums_until_its_timeout() {
         fixture.call(|sequencer, context, host| sequencer.stop(context.replica, EndReason::Requested, host));
         for (seat, checksum) in checksums.iter().enumerate() {
             let batch = ChecksumBatch { checksums: &[[*checksum; 4]], is_final: true, ..ChecksumBatch::default() };
-            let acknowledged_length = fixture.get_tail().get_length();
             fixture.send(
                 create_sender(seat),
-                Upstream { checksums: Some(batch), is_leaving: true, acknowledged_length, ..Upstream::default() },
+                Upstream { checksums: Some(batch), is_leaving: true, ..Upstream::default() },
             );
         }
         assert_eq!(fixture.run_until(History::has_ended), expected_us);

@@ -106,23 +106,3 @@ fn arbitrary_acknowledgements_select_a_bounded_number_of_visible_spans() {
         }
     }
 }
-
-#[test]
-fn a_round_trip_excludes_the_wait_for_the_datagram_after_a_lost_one() {
-    const ROUND_TRIP_US: u64 = 150_000;
-    const SEND_INTERVAL_US: u64 = 50_000;
-    let (log, mut window) = (create_log(&mut create_generator(0)), SendWindow::new());
-    let (mut start_us, mut length) = (0, 0);
-    for (lost_count, queue_delay_us) in [(0, 0), (0, 0), (1, 0), (2, 0), (1, 60_000)] {
-        for send_us in (0..=lost_count).map(|index| start_us + index * SEND_INTERVAL_US) {
-            length += 1;
-            let span = window.select(send_us, &log, length, CAPACITY_BYTES).unwrap();
-            window.handle_sent(send_us, &log, &span, length);
-        }
-        start_us += lost_count * SEND_INTERVAL_US + ROUND_TRIP_US + queue_delay_us;
-        let upstream = Upstream { acknowledged_length: length, loss_run_length: 2, ..Upstream::default() };
-        window.handle_acknowledgement(start_us, &upstream, Cadence::new(&SETTINGS, upstream.wait_tolerance_2ms));
-        let expected_us = (length > 1).then_some(ROUND_TRIP_US + queue_delay_us);
-        assert_eq!(window.find_latest_round_trip_us(), expected_us, "lost_count {lost_count}");
-    }
-}
