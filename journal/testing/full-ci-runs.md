@@ -11,6 +11,7 @@ Each ran `.ci/run` in a fresh clone on 32 cores.
 | `92b3e9a7` | 50, beside one build at a time and, for ten minutes, a tester's servers | **Failed** after 1,539 s: [the storm's catch-up](../scale/groups-start-late-behind-a-backlog.md), [two tests with an object store](two-object-stores-share-sockets.md), and [late returns](../seats/failovers-add-up-to-a-longer-window.md) in `repeated-cuts`. |
 | `1d12d2c4` | 9, beside a run of the tests | None. We stopped it after 8 minutes, because that other run had failed two tests of the rooms: [a relay](../failover/relay-oscillates-behind-a-small-mtu.md) and [a backlog](../scale/groups-start-late-behind-a-backlog.md). |
 | `85dad3c5` | 11, beside a run of the simulations | None. We stopped it after 3 minutes, because [two of those had failed](../failover/relay-oscillates-behind-a-small-mtu.md). |
+| `24e31ecb` | 34, beside simulations and fault scripts for its first six minutes, and then idle | **Passed** after 1,524 s. |
 
 The two failures of `5377e621` were deterministic, and both were faults of the product:
 
